@@ -140,7 +140,7 @@ impl Tables {
     fn batches(&self, fleet: &Fleet, forecast: &Submission) -> Result<Vec<Batch>> {
         let issued_unix_s = forecast.issued_unix_s;
         let provisional = self.provisional.clone().map(|table| Submission { issued_unix_s, ..table });
-        [forecast].into_iter().chain(&provisional).map(|whole| fleet.cut(whole)).collect()
+        [forecast].into_iter().chain(&provisional).map(|whole| Ok(fleet.cut(whole)?.packed())).collect()
     }
 }
 

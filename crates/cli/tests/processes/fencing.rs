@@ -2,29 +2,33 @@
 
 use crate::host::{Host, start_all};
 use crate::inverters::Chain;
-use crate::support::wait_until;
+use crate::support::{on_each_datagram, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
+use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::sync::{Arc, Mutex};
 
 const ALL: &[usize] = &[0, 1, 2];
 
-/// Where the datagrams for bus 1's public address are delivered.
+/// Which copy of bus 1's node has its public address. As behind a NAT, the others can send from there, but get no answer.
 struct Route(Arc<Mutex<String>>);
 
 impl Route {
-    /// Relays them until the tests end.
-    fn from(address: &str) -> Self {
-        let (socket, to) = (UdpSocket::bind(address).unwrap(), Arc::<Mutex<String>>::default());
-        let route = Self(Arc::clone(&to));
-        std::thread::spawn(move || {
-            let mut buffer = [0; 2048];
-            loop {
-                if let Ok(length) = socket.recv(&mut buffer) {
-                    let _ = socket.send_to(&buffer[..length], to.lock().unwrap().as_str());
-                }
-            }
+    /// Relays between that address and the `neighbours` until the tests end.
+    fn of(host: &Host, neighbours: [&Host; 2]) -> Self {
+        let (public, route) = (UdpSocket::bind(&host.address).unwrap(), Self(Arc::default()));
+        let mut inner = BTreeMap::new();
+        for (neighbour, last_byte) in neighbours.into_iter().zip(201..) {
+            let (outer, stand_in) = (neighbour.address.clone(), host.address_ending_in(last_byte));
+            host.edit("sites.json", |text| text.replace(&outer, &stand_in));
+            let (socket, public) = (UdpSocket::bind(stand_in).unwrap(), public.try_clone().unwrap());
+            inner.insert(outer.clone(), socket.try_clone().unwrap());
+            on_each_datagram(socket, move |datagram, _| _ = public.send_to(datagram, &outer));
+        }
+        let to = Arc::clone(&route.0);
+        on_each_datagram(public, move |datagram, source| {
+            let _ = inner[&source.to_string()].send_to(datagram, to.lock().unwrap().as_str());
         });
         route
     }
@@ -41,7 +45,7 @@ impl Chain {
         for bus in [1, 2] {
             rig.hosts[bus].drive(&format!("{settings}\n{}", rig.inverters.units("127.0.0.1", bus - 1..bus)));
         }
-        let route = Route::from(&rig.hosts[1].address);
+        let route = Route::of(&rig.hosts[1], [&rig.hosts[0], &rig.hosts[2]]);
         rig.put_in_place(rig.hosts[1].copy(101), &route);
         start_all(&rig.hosts);
         (rig, route)
@@ -171,4 +175,20 @@ fn a_node_rejoins_by_itself_after_a_second_copy_has_had_its_address() {
     rig.put_in_place(original, &route);
     rig.run_session(2, ALL);
     assert_eq!(rig.hosts[1].status()["has_seen_second_copy"], true);
+}
+
+/// Its neighbours answer each copy where it sends from, so both are heard and answered.
+#[test]
+fn of_two_copies_at_different_addresses_the_newer_has_the_sessions() {
+    let mut rig = Chain::provision("--links lan");
+    for bus in [1, 2] {
+        rig.hosts[bus].drive(&format!("revert_s = 600\n{}", rig.inverters.units("127.0.0.1", bus - 1..bus)));
+    }
+    start_all(&rig.hosts);
+    rig.run_session(1, ALL);
+    let copy = rig.hosts[1].copy(102);
+    let former = std::mem::replace(&mut rig.hosts[1], copy);
+    rig.hosts[1].start();
+    wait_until("the former knows", || former.bus(1)["phase"] == "displaced");
+    rig.run_session(2, ALL);
 }

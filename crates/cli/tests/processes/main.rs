@@ -1,6 +1,7 @@
 //! The real binary on real sockets and disks, all on loopback.
 
 mod access;
+mod addresses;
 mod api;
 mod broker;
 mod cases;

@@ -131,7 +131,7 @@ fn the_outcome_of_a_session_that_fails_is_reported() {
 }
 
 #[test]
-fn a_long_forecast_is_packed_by_the_service_and_not_by_publish() {
+fn a_long_forecast_is_packed_by_the_service_and_by_publish() {
     let bench = Bench::generated("--buses 400 --depth 12 --sessions 2");
     let (broker, hosts) = crate::broker::Broker::provision(&bench, 1, "--links lan");
     let _broker = broker.start();
@@ -140,7 +140,7 @@ fn a_long_forecast_is_packed_by_the_service_and_not_by_publish() {
     bench.succeed(&format!("{} --outcome --broker broker", publish(&bench, 2)));
     let line = format!("mosquitto_sub -t feederwide/{}/forecast -C 1 -W 20", hosts[0].name());
     let retained = || broker.client(Some(&hosts[0]), &line).stdout;
-    assert!(serde_json::from_slice::<Value>(&retained()).is_ok());
+    assert!((1..bench.read("session-2.csv").len()).contains(&retained().len()));
     put_latest(&bench, &bench.read("session-2.csv"));
     Service::start(&bench, &hosts[0], "--period-s 12 --broker broker").wait_for_applied(1);
     assert!((1..bench.read("session-2.csv").len()).contains(&retained().len()));

@@ -5,6 +5,7 @@ use rand::random_range;
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, LazyLock, Mutex};
@@ -168,6 +169,18 @@ impl Drop for Running {
 pub fn on_loopback(count: usize) -> Vec<String> {
     let (block, port) = (random_range(0..=255), random_range(10_000..30_000));
     (1..=count).map(|host| format!("127.250.{block}.{host}:{port}")).collect()
+}
+
+/// Gives `take` each datagram and its source, until the tests end.
+pub fn on_each_datagram(socket: UdpSocket, mut take: impl FnMut(&[u8], SocketAddr) + Send + 'static) {
+    std::thread::spawn(move || {
+        let mut buffer = [0; 2048];
+        loop {
+            if let Ok((length, source)) = socket.recv_from(&mut buffer) {
+                take(&buffer[..length], source);
+            }
+        }
+    });
 }
 
 #[track_caller]

@@ -1,6 +1,7 @@
 //! A client of the nodes' HTTP API, as plain as curl.
 
 use crate::Snapshot;
+use crate::exchange::{self, Answer, Unsuccessful, within};
 use anyhow::{Context, Result, bail, ensure};
 use feederwide_model::DeviceId;
 use feederwide_node::briefing::Briefing;
@@ -8,22 +9,26 @@ use feederwide_node::orders::OrderReport;
 use feederwide_node::{
     Bundle, BusStatus, DrainState, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files,
 };
-use reqwest::header::{CONNECTION, CONTENT_TYPE, DATE};
-use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
+use hyper::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, CONTENT_TYPE, DATE, HOST};
+use hyper::{Method, Request, StatusCode};
 use serde::de::IgnoredAny;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_rustls::TlsConnector;
 
 /// Requests in flight, within the usual limit of 1,024 open files.
 const SEATS: usize = 512;
 /// The same for a test bench, which has a higher limit, but must leave descriptors for its plant.
 const BENCH_SEATS: usize = 8192;
 
-const ANSWER_TIME: Duration = Duration::from_secs(5);
+/// Even the longest answer is not waited for beyond this, so that one host cannot hold up a question to all for ever.
+const LONGEST_ANSWER_TIME: Duration = Duration::from_secs(600);
+/// A post gets this long, however little time is left.
+const LAST_POST_TIME: Duration = Duration::from_secs(5);
 /// One host must not be able to fill the memory of a client of all. This is more than the longest history.
 const LONG_ANSWER_BYTES_MAX: usize = 64 << 20;
 /// The same for answers that do not grow with the buses. Parsing one can take sixteen times its length.
@@ -58,16 +63,15 @@ pub struct HistoryAnswer {
 /// How nodes are reached. One is shared by any number of [`Client`]s.
 #[derive(Clone)]
 pub struct Transport {
-    scheme: &'static str,
     allows_plain_http: bool,
-    http: reqwest::Client,
+    tls: Option<TlsConnector>,
     seats: Arc<Semaphore>,
 }
 
 impl Transport {
     /// HTTPS if given a PEM file of certificates to trust, and otherwise HTTP.
     pub fn trusting(certificates: Option<&Path>) -> Result<Self> {
-        Self::new(certificates.map(files::read_certificates).transpose()?, SEATS)
+        Ok(Self::new(certificates.map(files::read_certificates).transpose()?, SEATS))
     }
 
     /// For the node of a bundle that runs on this machine.
@@ -78,25 +82,12 @@ impl Transport {
             .tls
             .as_ref()
             .map(|tls| files::read_certificates(&bundle.resolve(&tls.certificate)));
-        Self::new(own.transpose()?.map(Trust::pinned), SEATS)
+        Ok(Self::new(own.transpose()?.map(Trust::pinned), SEATS))
     }
 
-    /// A token must reach the node alone, so there is no proxy and no redirect. No connection is kept, because a
-    /// test bench talks to thousands of nodes.
-    fn new(trusted: Option<Trust>, seats: usize) -> Result<Self> {
-        let scheme = if trusted.is_some() { "https" } else { "http" };
-        let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(trusted.unwrap_or_default().into_client())
-            .no_proxy()
-            .redirect(redirect::Policy::none())
-            .pool_max_idle_per_host(0)
-            .timeout(ANSWER_TIME);
-        Ok(Self {
-            scheme,
-            allows_plain_http: false,
-            http: http.build()?,
-            seats: Arc::new(Semaphore::new(seats)),
-        })
+    fn new(trusted: Option<Trust>, seats: usize) -> Self {
+        let tls = trusted.map(|trusted| Arc::new(trusted.into_client()).into());
+        Self { allows_plain_http: false, tls, seats: Arc::new(Semaphore::new(seats)) }
     }
 
     /// Says whether the operator vouches for the network, so that it needs no TLS.
@@ -106,7 +97,7 @@ impl Transport {
 
     /// Whether nobody can overhear a token on its way to `host:port`, or forge the answer.
     pub fn is_private(&self, address: &str) -> bool {
-        self.scheme == "https"
+        self.tls.is_some()
             || self.allows_plain_http
             || address.parse().is_ok_and(|own: Endpoint| own.is_loopback())
     }
@@ -119,17 +110,29 @@ impl Transport {
 }
 
 /// Puts one `question` to all these nodes at once, and gives an answer or an error for each.
-pub fn ask_all<T: Send + 'static, Answer: Future<Output = Result<T>> + Send + 'static>(
+pub fn ask_all<T: Send + 'static, Asked: Future<Output = Result<T>> + Send + 'static>(
     clients: impl IntoIterator<Item = Client>,
-    question: impl Fn(Client) -> Answer,
+    question: impl Fn(Client) -> Asked,
+) -> Result<Vec<Result<T>>> {
+    ask_all_within(LONGEST_ANSWER_TIME, clients, question)
+}
+
+/// The same for a caller that can wait no longer than this `limit`.
+pub fn ask_all_within<T: Send + 'static, Asked: Future<Output = Result<T>> + Send + 'static>(
+    limit: Duration,
+    clients: impl IntoIterator<Item = Client>,
+    question: impl Fn(Client) -> Asked,
 ) -> Result<Vec<Result<T>>> {
     let mut clients = clients.into_iter().peekable();
     if clients.peek().is_none() {
         return Ok(Vec::new());
     }
     let runtime = tokio::runtime::Runtime::new()?;
-    let asked = Vec::from_iter(clients.map(|client| runtime.spawn(question(client))));
-    Ok(asked.into_iter().map(|answer| runtime.block_on(answer)?).collect())
+    let asked = Vec::from_iter(clients.map(|client| runtime.spawn(within(limit, question(client)))));
+    let answers = asked.into_iter().map(|answer| runtime.block_on(answer)?).collect();
+    // A name server that does not answer may still hold a thread.
+    runtime.shutdown_background();
+    Ok(answers)
 }
 
 /// Talks to one node.
@@ -143,9 +146,8 @@ pub struct Client {
 impl Client {
     /// A test bench's client of the bundle's node on this machine, with the right to write.
     pub fn of(bundle: &Bundle) -> Self {
-        static HTTP: LazyLock<Transport> = LazyLock::new(|| {
-            Transport::new(None, BENCH_SEATS).expect("these settings are valid").allowing_plain_http(true)
-        });
+        static HTTP: LazyLock<Transport> =
+            LazyLock::new(|| Transport::new(None, BENCH_SEATS).allowing_plain_http(true));
         HTTP.client(&bundle.config.http.listen.to_string(), Some(&bundle.token))
     }
 
@@ -168,7 +170,7 @@ impl Client {
 
     /// The node and its buses. If it refuses the token, they are as it shows them to anybody.
     pub async fn snapshot(self) -> Result<Snapshot> {
-        let status_of = |error: &anyhow::Error| error.downcast_ref().and_then(reqwest::Error::status);
+        let status_of = |error: &anyhow::Error| error.downcast_ref().map(|&Unsuccessful(status)| status);
         match self.try_snapshot().await {
             Err(error) if status_of(&error) == Some(StatusCode::UNAUTHORIZED) => {
                 Self { token: None, ..self }.try_snapshot().await
@@ -199,16 +201,16 @@ impl Client {
 
     async fn history_at(&self, path: &str) -> Result<HistoryAnswer> {
         let _seat = self.transport.seats.acquire().await?;
-        let answer = self.request(Method::GET, path).send().await?;
-        ensure!(answer.status() != StatusCode::NOT_FOUND, NoHistory);
-        let answer = answer.error_for_status()?;
-        let header = |name: &str| answer.headers().get(name)?.to_str().ok();
+        let answer = self.send(Method::GET, path, Vec::new(), Duration::ZERO).await?;
+        ensure!(answer.status != StatusCode::NOT_FOUND, NoHistory);
+        let answer = answer.successful()?;
+        let header = |name: &str| answer.headers.get(name)?.to_str().ok();
         let date = header(DATE.as_str()).and_then(|date| httpdate::parse_http_date(date).ok());
         let time = |name| header(name).map_or(Ok(0), str::parse);
         let (dropped_until_s, begun_s) =
             (time(feederwide_node::DROPPED_UNTIL_HEADER)?, time(feederwide_node::BEGUN_HEADER)?);
         Ok(HistoryAnswer {
-            csv: String::from_utf8(body_of(answer, LONG_ANSWER_BYTES_MAX).await?)?,
+            csv: String::from_utf8(answer.body(LONG_ANSWER_BYTES_MAX).await?)?,
             date,
             dropped_until_s,
             begun_s,
@@ -219,9 +221,9 @@ impl Client {
     pub async fn briefing(self, issued_unix_ms: Option<u64>, wait: Duration) -> Result<Briefing> {
         let _seat = self.transport.seats.acquire().await?;
         let query = issued_unix_ms.map(|ms| format!("?issued_unix_ms={ms}&wait_s={}", wait.as_secs()));
-        let request = self.request(Method::GET, &format!("/v1/briefing{}", query.unwrap_or_default()));
-        let answer = request.timeout(wait + ANSWER_TIME).send().await?.error_for_status()?;
-        Ok(serde_json::from_slice(&body_of(answer, SHORT_ANSWER_BYTES_MAX).await?)?)
+        let path = format!("/v1/briefing{}", query.unwrap_or_default());
+        let answer = self.send(Method::GET, &path, Vec::new(), wait).await?.successful()?;
+        Ok(serde_json::from_slice(&answer.body(SHORT_ANSWER_BYTES_MAX).await?)?)
     }
 
     /// Has it hand its buses to standbys: between sessions, unless that `is_forced`.
@@ -235,7 +237,8 @@ impl Client {
     }
 
     async fn ask_drain(&self, method: Method, path: &str) -> Result<DrainState> {
-        let answer = body_of(self.request(method, path).send().await?, SHORT_ANSWER_BYTES_MAX).await?;
+        let answer =
+            self.send(method, path, Vec::new(), Duration::ZERO).await?.body(SHORT_ANSWER_BYTES_MAX).await?;
         let answer: serde_json::Value = serde_json::from_slice(&answer)?;
         match answer["error"].as_str() {
             Some(error) => bail!("{error}"),
@@ -259,14 +262,9 @@ impl Client {
     /// Posts the JSON body of an operator's orders once, and returns how the node's devices stand.
     pub async fn post_orders(&self, json: Vec<u8>) -> Result<OrderReport> {
         let _seat = self.transport.seats.acquire().await?;
-        let answer = self
-            .request(Method::POST, "/v1/orders")
-            .header(CONTENT_TYPE, "application/json")
-            .body(json)
-            .send()
-            .await?;
-        let status = answer.status();
-        let mut report: OrderReport = serde_json::from_slice(&body_of(answer, BUS_BYTES_MAX).await?)?;
+        let answer = self.send(Method::POST, "/v1/orders", json, Duration::ZERO).await?;
+        let status = answer.status;
+        let mut report: OrderReport = serde_json::from_slice(&answer.body(BUS_BYTES_MAX).await?)?;
         if status == StatusCode::NOT_FOUND {
             report.error = Some("its release takes no orders, so upgrade it".to_owned());
         }
@@ -275,11 +273,8 @@ impl Client {
     }
 
     async fn get(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>> {
-        let request = self.request(Method::GET, path).header(reqwest::header::ACCEPT_ENCODING, "gzip");
-        let answer = request.send().await?.error_for_status()?;
-        let is_compressed = answer.headers().contains_key(reqwest::header::CONTENT_ENCODING);
-        let body = body_of(answer, bytes_max).await?;
-        if is_compressed { crate::summaries::inflate(&body, bytes_max) } else { Ok(body) }
+        let answer = self.send(Method::GET, path, Vec::new(), Duration::ZERO).await?.successful()?;
+        answer.body(bytes_max).await
     }
 
     /// Posts a forecast until the node answers or it is too late. A forecast that a newer one has overtaken is
@@ -314,7 +309,8 @@ impl Client {
         note: impl Fn(Result<String>),
     ) -> Option<(StatusCode, String)> {
         loop {
-            match self.post_once(kind, json.to_vec(), orders).await {
+            let attempt = self.post_once(kind, json.to_vec(), orders);
+            match timeout_at(until.max(Instant::now() + LAST_POST_TIME), attempt).await.ok()? {
                 Ok(answer) if answer.0.is_success() || answer.0.is_client_error() => return Some(answer),
                 Ok((StatusCode::SERVICE_UNAVAILABLE, answer)) => note(Ok(answer)),
                 Err(error) => note(Err(error)),
@@ -338,36 +334,33 @@ impl Client {
             ForecastKind::Provisional => "/v1/provisional-forecasts",
         };
         let _seat = self.transport.seats.acquire().await?;
-        let post = |path, json| {
-            self.request(Method::POST, path).header(CONTENT_TYPE, "application/json").body(json).send()
-        };
+        let post = |path, json| self.send(Method::POST, path, json, Duration::ZERO);
         if let Some(orders) = orders {
             // Whatever it answers to them, it needs the forecast.
             post("/v1/orders", orders.to_vec()).await?;
         }
         let answer = post(path, json).await?;
-        Ok((
-            answer.status(),
-            String::from_utf8_lossy(&body_of(answer, SHORT_ANSWER_BYTES_MAX).await?).into_owned(),
-        ))
+        Ok((answer.status, String::from_utf8_lossy(&answer.body(SHORT_ANSWER_BYTES_MAX).await?).into_owned()))
     }
 
     /// The node is asked to close first, so that the closed connection ties up no port at this end.
-    pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let Transport { scheme, http, .. } = &self.transport;
-        let request =
-            http.request(method, format!("{scheme}://{}{path}", self.address)).header(CONNECTION, "close");
-        self.token.iter().fold(request, RequestBuilder::bearer_auth)
+    pub(crate) async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        json: Vec<u8>,
+        hold: Duration,
+    ) -> Result<Answer> {
+        let (kind, value) =
+            if json.is_empty() { (ACCEPT_ENCODING, "gzip") } else { (CONTENT_TYPE, "application/json") };
+        let request = Request::builder().method(method).uri(path).header(HOST, &*self.address);
+        let mut request = request.header(CONNECTION, "close").header(kind, value);
+        if let Some(token) = &self.token {
+            request = request.header(AUTHORIZATION, format!("Bearer {token}"));
+        }
+        exchange::send(&self.address.parse()?, self.transport.tls.as_ref(), request.body(json.into())?, hold)
+            .await
     }
-}
-
-async fn body_of(mut answer: Response, bytes_max: usize) -> Result<Vec<u8>> {
-    let mut body = Vec::new();
-    while let Some(chunk) = answer.chunk().await? {
-        ensure!(body.len() + chunk.len() <= bytes_max, "its answer is too long");
-        body.extend(chunk);
-    }
-    Ok(body)
 }
 
 /// Reads a list bus by bus, because the parser keeps all of a bus, even its unknown fields, at forty times the length.

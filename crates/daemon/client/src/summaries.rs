@@ -1,18 +1,17 @@
 //! Reading a node's stream of summaries, and its other compressed answers.
 
 use crate::Client;
-use anyhow::{Context, Result, ensure};
+use crate::exchange::{Answer, within};
+use anyhow::{Result, ensure};
+use feederwide_node::patience::transfer_time;
 use feederwide_node::{SUMMARY_HEARTBEAT, SummaryChange};
 use flate2::write::GzDecoder;
-use reqwest::{Method, Response, StatusCode};
+use hyper::{Method, StatusCode};
 use std::io::{Read, Write};
-use std::time::Duration;
-use tokio::time::timeout;
+use std::time::{Duration, Instant};
 
-/// For a line to come, beyond the time at which it is due.
+/// For more to come, beyond the time at which a line is due. A long line may take as long as it needs.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// A node ends its stream sooner.
-const STREAM_TIME: Duration = Duration::from_secs(24 * 3600);
 /// One host must not be able to fill the memory of a client of all. This is a note for each of 65,000 buses.
 const LINE_BYTES_MAX: usize = 16 << 20;
 /// So many bytes inflate to a megabyte at most.
@@ -20,7 +19,7 @@ const STEP_BYTES: usize = 1024;
 
 /// An open stream.
 pub struct Summaries {
-    answer: Response,
+    answer: Answer,
     decoder: GzDecoder<Vec<u8>>,
     longest_silence: Duration,
 }
@@ -31,31 +30,29 @@ impl Client {
         if !self.has_token() {
             return Ok(None);
         }
-        let request = self.request(Method::GET, &format!("/v1/summaries?every_s={}", every.as_secs().max(1)));
-        let answer =
-            timeout(PATIENCE, request.timeout(STREAM_TIME).send()).await.ok().context("timed out")??;
-        if matches!(answer.status(), StatusCode::NOT_FOUND | StatusCode::UNAUTHORIZED) {
+        let path = format!("/v1/summaries?every_s={}", every.as_secs().max(1));
+        let answer = self.send(Method::GET, &path, Vec::new(), Duration::ZERO).await?;
+        if matches!(answer.status, StatusCode::NOT_FOUND | StatusCode::UNAUTHORIZED) {
             return Ok(None);
         }
         let (decoder, longest_silence) = (GzDecoder::new(Vec::new()), SUMMARY_HEARTBEAT + every + PATIENCE);
-        Ok(Some(Summaries { answer: answer.error_for_status()?, decoder, longest_silence }))
+        Ok(Some(Summaries { answer: answer.successful()?, decoder, longest_silence }))
     }
 }
 
 impl Summaries {
     /// The next line, or nothing if the connection has ended, as at a reload. The first is a change from an empty summary.
     pub async fn next_change(&mut self) -> Result<Option<SummaryChange>> {
-        let longest_silence = self.longest_silence;
-        timeout(longest_silence, self.read_line()).await.ok().context("timed out")?
-    }
-
-    async fn read_line(&mut self) -> Result<Option<SummaryChange>> {
+        let (began, mut bytes) = (Instant::now(), 0);
         loop {
             if let Some(end) = self.decoder.get_ref().iter().position(|&byte| byte == b'\n') {
                 let rest = self.decoder.get_mut().split_off(end + 1);
                 return Ok(Some(serde_json::from_slice(&std::mem::replace(self.decoder.get_mut(), rest))?));
             }
-            let Ok(Some(chunk)) = self.answer.chunk().await else { return Ok(None) };
+            let left = (self.longest_silence + transfer_time(bytes)).saturating_sub(began.elapsed());
+            let chunk = async { anyhow::Ok(self.answer.chunk().await.ok().flatten()) };
+            let Some(chunk) = within(left.min(self.longest_silence), chunk).await? else { return Ok(None) };
+            bytes += chunk.len();
             for step in chunk.chunks(STEP_BYTES) {
                 self.decoder.write_all(step)?;
                 self.decoder.flush()?;

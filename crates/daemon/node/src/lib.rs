@@ -25,6 +25,7 @@ mod http;
 pub mod mqtt;
 pub mod orders;
 pub mod packing;
+pub mod patience;
 mod status;
 mod store;
 mod summary;

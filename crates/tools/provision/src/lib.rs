@@ -372,7 +372,7 @@ impl Settings {
             policy: self.policy,
             session_limit: None,
             data_dir: DATA_DIR.into(),
-            links: LinksConfig { listen: host.links, rate_bit_s: self.rate_bit_s },
+            links: LinksConfig { listen: host.links, rate_bit_s: self.rate_bit_s, relays: Vec::new() },
             http: HttpConfig { listen: host.http, tls: None },
             broker: self.broker.as_ref().map(|broker| BrokerConfig {
                 address: broker.to_string(),

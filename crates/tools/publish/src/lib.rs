@@ -30,6 +30,9 @@ use std::time::Duration;
 /// a host that is up the time to answer for itself.
 const ASK_STANDBYS_EVERY: Duration = Duration::from_secs(1);
 
+/// A session that is being made waits this long for the hosts' readings. An exchange over TLS takes three round trips.
+pub const READING_TIME: Duration = Duration::from_secs(13);
+
 /// How the hosts are reached.
 pub struct Route {
     /// One for each host, or none if nothing is asked of them directly.

@@ -5,6 +5,7 @@ use anyhow::{Context, Result, bail};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_node::Submission;
 use feederwide_node::mqtt::{Broker, MessageId, Receipt, Topic};
+use feederwide_node::patience::transfer_time;
 use feederwide_provision::{BROKER_CERTIFICATE_FILE, PUBLISHER, PublisherLogin};
 use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, PublishOptions, QoS};
 use std::collections::{BTreeSet, HashMap};
@@ -62,6 +63,8 @@ struct Delivery<'a> {
     unconfirmed: usize,
     /// While there is a connection, when to ask again for the hosts that have not answered.
     ask_again_at: Option<Instant>,
+    /// By batch and host: when the last repeat can have crossed a slow link. An earlier one would only queue behind it.
+    crossed_at: HashMap<(usize, usize), Instant>,
     /// The times of issue of the later forecasts that the broker has had for the first host.
     rivals: Vec<f64>,
     /// Whether one of those is from the past, or some host has taken one.
@@ -90,6 +93,7 @@ impl<'a> Delivery<'a> {
             outcomes,
             unconfirmed: messages,
             ask_again_at: None,
+            crossed_at: HashMap::new(),
             rivals: Vec::new(),
             is_overtaken: false,
             is_contested: false,
@@ -164,8 +168,13 @@ impl<'a> Delivery<'a> {
             let standbys = silent.clone().flat_map(|host| self.fleet.standbys_of(host));
             let standbys = standbys.filter(|&standby| outcomes[standby].was_taken());
             for host in BTreeSet::from_iter(silent.filter(|_| self.unconfirmed == 0).chain(standbys)) {
+                let crossing = transfer_time(batch.bodies[host].len());
+                let crossed_at =
+                    self.crossed_at.get(&(place, host)).copied().unwrap_or(self.began + crossing);
                 // One that finds the queue full is asked the next time.
-                let _ = self.send(client, batch, host, QoS::AtMostOnce);
+                if crossed_at <= Instant::now() && self.send(client, batch, host, QoS::AtMostOnce).is_ok() {
+                    self.crossed_at.insert((place, host), Instant::now() + crossing);
+                }
             }
         }
         self.ask_again_at = Some(Instant::now() + ASK_STANDBYS_EVERY);

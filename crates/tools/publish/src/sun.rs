@@ -1,8 +1,8 @@
 //! Planning a table's solar plants for the most sun that they have lately had.
 
-use crate::Fleet;
+use crate::{Fleet, READING_TIME};
 use anyhow::{Context, Result};
-use feederwide_client::{Client, NoHistory, ask_all};
+use feederwide_client::{Client, NoHistory, ask_all_within};
 use feederwide_grid::planning::{HighSun, SunMemory};
 use feederwide_model::DeviceRange;
 use feederwide_node::{Row, Submission};
@@ -56,7 +56,8 @@ pub fn plan_for_high_sun(
     let (mut unseen, mut problems) = (BTreeSet::new(), Vec::new());
     if let Some(clients) = sources.hosts {
         let (since_unix_s, mut readable) = (sun.since_unix_s(), fleet.solar.clone());
-        let histories = ask_all(clients.iter().cloned(), |client| client.history(since_unix_s))?;
+        let histories =
+            ask_all_within(READING_TIME, clients.iter().cloned(), |client| client.history(since_unix_s))?;
         for ((name, own), csv) in fleet.names().zip(fleet.devices()).zip(histories) {
             let is_own = |device| own.contains(&device);
             let read =

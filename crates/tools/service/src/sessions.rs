@@ -1,13 +1,13 @@
 //! The loop: one session in each period, from its table to its outcome.
 
-use crate::claim::CLAIM_LASTS;
+use crate::claim::{CLAIM_LASTS, Fitness};
 use crate::ledger::{Entry, Issue, Ledger, Spared};
 use crate::prepare::Preparer;
 use crate::tables::{Listing, Stored, Tables};
 use crate::vigil::Vigil;
 use crate::{Service, TICK};
 use anyhow::{Result, anyhow};
-use feederwide_client::ask_all;
+use feederwide_client::ask_all_within;
 use feederwide_grid::planning::SunMemory;
 use feederwide_model::timings::CLOCK_ERROR;
 use feederwide_model::tolerance::DEADLINE;
@@ -16,7 +16,7 @@ use feederwide_node::briefing::SessionOutcome;
 use feederwide_node::{LoadPlace, Submission};
 use feederwide_publish::orders::Book;
 use feederwide_publish::{
-    Fleet, Outcome, Request, Route, SunSources, Verdict, now_unix_s, plan_for_high_sun,
+    Fleet, Outcome, READING_TIME, Request, Route, SunSources, Verdict, now_unix_s, plan_for_high_sun,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
@@ -33,7 +33,7 @@ const SESSION_S: f64 = 75.0;
 /// For so long a table's own `soc` counts.
 const CHARGE_LASTS_S: i64 = 300;
 
-/// What it can take to make a session, if some host gives neither its charges nor its history.
+/// What one step in making a session can take, if some host does not answer.
 const PREPARATION: Duration = Duration::from_secs(15);
 
 /// A copy that seems to be at fault waits for another to take over, but at most this often, since it may be alone.
@@ -95,10 +95,11 @@ impl Sessions {
         let ((fleet, route), mut issue) = ((settings.fleet)()?, ledger.newest()?);
         if !is_open {
             fitness.lasts(PREPARATION);
-            let spared = match is_repair.then(|| self.spared(ledger, &fleet, &route)).transpose()? {
+            let spared = match is_repair.then(|| self.spared(ledger, &fleet, &route, fitness)).transpose()? {
                 Some(None) => return Ok(()),
                 spared => spared.flatten(),
             };
+            fitness.lasts(PREPARATION);
             let preparer = Preparer::after(&issue, settings, &fleet);
             let withheld =
                 self.withheld(&Occasion { service, preparer, route: &route, last: &issue }, period_unix_s)?;
@@ -144,12 +145,19 @@ impl Sessions {
     }
 
     /// Nothing unless some tree needs a session before its time. The others are spared the changeover.
-    fn spared(&mut self, ledger: &Ledger, fleet: &Fleet, route: &Route) -> Result<Option<Spared>> {
+    fn spared(
+        &mut self,
+        ledger: &Ledger,
+        fleet: &Fleet,
+        route: &Route,
+        fitness: &Fitness,
+    ) -> Result<Option<Spared>> {
         let own = ledger.entries(SESSIONS_RECALLED)?.iter().map(Entry::id).collect();
         let unsettled = self.vigil.round(fleet, route, &own)?;
         if unsettled.is_empty() {
             return Ok(None);
         }
+        fitness.lasts(PREPARATION);
         let (trees, known) = (&fleet.trees() - &unsettled, trees_by_bus(route)?);
         let told = known.into_iter().filter(|(_, tree)| trees.contains(tree)).map(|(bus, _)| bus);
         Ok(Some(Spared { buses: told.chain(fleet.buses_of_hosts_within(&trees)).collect(), trees }))
@@ -201,6 +209,7 @@ impl Sessions {
         let mut readings = Readings::take(occasion.preparer.fleet, occasion.route)?;
         // A pause of this copy makes every request time out.
         if !readings.is_in_touch {
+            fitness.lasts(PREPARATION);
             readings = Readings::take(occasion.preparer.fleet, occasion.route)?;
         }
         if !readings.is_in_touch && self.made_way_at.is_none_or(|at| at.elapsed() > MAKE_WAY_EVERY) {
@@ -210,6 +219,7 @@ impl Sessions {
             std::thread::sleep(CLAIM_LASTS + 8 * TICK);
             return Ok(None);
         }
+        fitness.lasts(PREPARATION);
         let listing = due();
         let newest = listing.tables.first().cloned();
         let (issue, refusal) =
@@ -232,8 +242,9 @@ impl Sessions {
 }
 
 fn trees_by_bus(route: &Route) -> Result<BTreeMap<BusId, Fingerprint>> {
-    let briefings =
-        ask_all(route.clients.iter().cloned(), |client| client.briefing(Some(0), Duration::ZERO))?;
+    let briefings = ask_all_within(READING_TIME, route.clients.iter().cloned(), |client| {
+        client.briefing(Some(0), Duration::ZERO)
+    })?;
     let groups = briefings.into_iter().flatten().flat_map(|briefing| briefing.groups);
     Ok(groups
         .flat_map(|group| group.buses.into_iter().filter_map(move |bus| Some((bus, group.tree?))))
@@ -243,8 +254,9 @@ fn trees_by_bus(route: &Route) -> Result<BTreeMap<BusId, Fingerprint>> {
 impl Readings {
     fn take(fleet: &Fleet, route: &Route) -> Result<Self> {
         let (mut readings, asked_s, mut agreements) = (Self::default(), now_unix_s(), Vec::new());
-        let briefings =
-            ask_all(route.clients.iter().cloned(), |client| client.briefing(None, Duration::ZERO))?;
+        let briefings = ask_all_within(READING_TIME, route.clients.iter().cloned(), |client| {
+            client.briefing(None, Duration::ZERO)
+        })?;
         let error_s = 2.0 * CLOCK_ERROR.as_secs_f64();
         let right_s = asked_s - error_s..=now_unix_s() + error_s;
         for ((own, buses), briefing) in zip(fleet.devices(), fleet.buses_by_host()).zip(briefings) {

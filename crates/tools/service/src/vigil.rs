@@ -1,10 +1,10 @@
 //! Between two sessions, the search for trees that no proof covers any more. Their limits can stay broken until a new one.
 
 use anyhow::Result;
-use feederwide_client::ask_all;
+use feederwide_client::ask_all_within;
 use feederwide_model::{Fingerprint, SessionId};
 use feederwide_node::briefing::SessionOutcome;
-use feederwide_publish::{Fleet, Route, Verdict};
+use feederwide_publish::{Fleet, READING_TIME, Route, Verdict};
 use std::collections::BTreeSet;
 use std::iter::zip;
 use std::time::{Duration, Instant};
@@ -49,8 +49,9 @@ impl Vigil {
         route: &Route,
         own: &BTreeSet<SessionId>,
     ) -> Result<BTreeSet<Fingerprint>> {
-        let briefings =
-            ask_all(route.clients.iter().cloned(), |client| client.briefing(None, Duration::ZERO))?;
+        let briefings = ask_all_within(READING_TIME, route.clients.iter().cloned(), |client| {
+            client.briefing(None, Duration::ZERO)
+        })?;
         let unsettled =
             BTreeSet::from_iter(zip(fleet.trees_by_host(), briefings).flat_map(|(trees, briefing)| {
                 let briefing = briefing

@@ -1,6 +1,6 @@
 //! `node.toml`: the settings of one node process. Unknown keys are errors.
 
-use super::{DevicesConfig, UnitDriver};
+use super::{DevicesConfig, RelayConfig, UnitDriver};
 use feederwide_controller::Method;
 use feederwide_csip::LONGEST_POLL;
 use feederwide_model::{Policy, Session};
@@ -140,13 +140,18 @@ pub struct BrokerConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinksConfig {
-    /// The address of the node's one UDP socket.
+    /// The address of the node's one UDP socket. Both `0.0.0.0` and `[::]` mean every address of either family.
     pub listen: SocketAddr,
     /// What each link can carry in each direction. Repeats are paced to stay within it.
     // Gains repeats that do not flood a slow link. Its gain was not measured. Off if left out, since a node cannot know
     // its links' rate; `provision` sets it from `--links`. Set it whenever a link has a limit. No journal entry is
     // about this setting, but journal/transport.md is about the repeats.
     pub rate_bit_s: Option<u64>,
+    /// The relays through which it reaches a host that has no way in.
+    // Gains sessions among hosts that are all behind a carrier's NAT, which otherwise have none. Off since relays are more
+    // machines to run. `feederwide relays` turns it on. See journal/addresses.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<RelayConfig>,
 }
 
 /// The HTTP API.

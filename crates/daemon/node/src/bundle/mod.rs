@@ -21,6 +21,7 @@ pub mod files;
 mod lineage;
 pub mod parcel;
 mod part;
+mod relays;
 mod zones;
 
 pub use config::*;
@@ -32,6 +33,7 @@ pub use files::BundleError;
 pub(crate) use lineage::KeptLineage;
 pub use lineage::Lineage;
 pub use part::{FormerLink, FormerSite, KeptUntimed, Part};
+pub use relays::RelayConfig;
 pub use zones::{ZonedHost, describe_zone_losses, enclosing_zones};
 
 use crate::StoreOwner;

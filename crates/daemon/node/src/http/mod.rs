@@ -11,10 +11,8 @@ mod trust;
 
 pub use access::Role;
 pub use connections::Authenticated;
-pub(crate) use server::{
-    CONNECTION_TIME, GREETING_TIME, crypto_provider, read_identity, serve, tls_acceptor,
-};
 pub use server::{accept, converse, listen};
+pub(crate) use server::{crypto_provider, for_its_time, read_identity, serve, tls_acceptor};
 pub use summaries::SUMMARY_HEARTBEAT;
 pub use trust::Trust;
 

@@ -1,16 +1,18 @@
 //! The listener: TLS, and the limits that keep a flood of clients from costing more than a fixed amount.
 
 use super::connections::{Authenticated, Connection, Connections};
-use super::summaries::Streaming;
 use crate::files::read_pem;
+use crate::patience::STEP_TIME;
 use crate::{Bundle, BundleError};
-use axum::{Extension, Router};
+use axum::Router;
+use feederwide_csip::LONGEST_POLL;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::net::sockopt;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use std::io;
@@ -23,11 +25,12 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-/// The time for a TLS handshake, and for a request's head.
-pub(crate) const GREETING_TIME: Duration = Duration::from_secs(5);
-pub(crate) const CONNECTION_TIME: Duration = Duration::from_secs(60);
-/// The same for a stream of summaries.
-const STREAM_TIME: Duration = Duration::from_secs(6 * 3600);
+/// A connection that has shown no token or certificate ends after this long, whatever it is doing.
+const STRANGER_TIME: Duration = Duration::from_secs(60);
+/// Any other may carry a stream, a long answer over a slow link, or a device's polls.
+const CLIENT_TIME: Duration = Duration::from_secs(6 * 3600);
+/// It ends sooner if the other end takes nothing for this long, or has gone without a word.
+const STALL_TIME: Duration = Duration::from_secs(60);
 const BUFFER_BYTES_MAX: usize = 16 * 1024;
 /// This many clients can wait in the kernel's queue, which is served in order. One that finds it full must try again.
 const WAITING_MAX: u32 = 4096;
@@ -68,6 +71,10 @@ pub(crate) fn tls_acceptor(bundle: &Bundle) -> Result<Option<TlsAcceptor>, Bundl
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    // Each connection inherits these.
+    socket.set_keepalive(true)?;
+    sockopt::set_tcp_keepidle(&socket, STALL_TIME)?;
+    sockopt::set_tcp_user_timeout(&socket, STALL_TIME.as_millis() as u32)?;
     socket.bind(address)?;
     socket.listen(WAITING_MAX)
 }
@@ -75,16 +82,17 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Serves clients for ever. Their mistakes are not logged, so that they cannot fill a log.
 pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router) {
     accept(listener, |stream, _, authenticated| {
-        let streaming = Streaming::default();
-        let routes = routes.clone().layer(Extension(streaming.clone()));
-        let mut conversation = Box::pin(greet(stream, tls.clone(), routes, authenticated));
-        async move {
-            if timeout(CONNECTION_TIME, &mut conversation).await.is_err() && streaming.is_set() {
-                timeout(STREAM_TIME, conversation).await.unwrap_or_default();
-            }
-        }
+        for_its_time(authenticated.clone(), greet(stream, tls.clone(), routes.clone(), authenticated))
     })
     .await
+}
+
+/// Lets a `conversation` go on for as long as its client deserves.
+pub(crate) async fn for_its_time(authenticated: Authenticated, conversation: impl Future<Output = ()>) {
+    let mut conversation = Box::pin(conversation);
+    if timeout(STRANGER_TIME, &mut conversation).await.is_err() && authenticated.get() {
+        timeout(CLIENT_TIME, conversation).await.unwrap_or_default();
+    }
 }
 
 /// Gives each client a task, and closes others if there are too many.
@@ -109,17 +117,19 @@ where
 
 async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Router, authenticated: Authenticated) {
     let Some(tls) = tls else { return converse(stream, routes, authenticated).await };
-    if let Ok(Ok(stream)) = timeout(GREETING_TIME, tls.accept(stream)).await {
+    if let Ok(Ok(stream)) = timeout(STEP_TIME, tls.accept(stream)).await {
         converse(stream, routes, authenticated).await;
     }
 }
 
-/// Answers one client, until it is too slow with a request's head.
+/// Answers one client, until it is too slow with a request's head. A device that has shown its certificate may keep its
+/// connection from one poll to the next, since a handshake costs more than a poll.
 pub async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     routes: Router,
     authenticated: Authenticated,
 ) {
+    let head_time = if authenticated.get() { LONGEST_POLL + STEP_TIME } else { STEP_TIME };
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(authenticated.clone());
@@ -127,7 +137,7 @@ pub async fn converse(
     });
     let _ = http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(GREETING_TIME)
+        .header_read_timeout(head_time)
         .max_buf_size(BUFFER_BYTES_MAX)
         .serve_connection(TokioIo::new(stream), service)
         .await;

@@ -18,7 +18,6 @@ use serde::Deserialize;
 use std::io::{self, Write};
 use std::num::NonZeroU16;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
@@ -27,16 +26,6 @@ pub const SUMMARY_HEARTBEAT: Duration = Duration::from_secs(5);
 
 /// Measurements change all the time. They are sent this often, and whenever other setpoints come into force.
 const FIGURES_EVERY: Duration = Duration::from_secs(30);
-
-/// Set on a connection that carries a stream, and so may stay open.
-#[derive(Clone, Default)]
-pub(super) struct Streaming(Arc<AtomicBool>);
-
-impl Streaming {
-    pub fn is_set(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
-}
 
 #[derive(Deserialize)]
 pub(super) struct Pace {
@@ -89,7 +78,6 @@ impl Feed {
 pub(super) async fn stream(
     State(api): State<Arc<Api>>,
     Extension(role): Extension<Role>,
-    streaming: Option<Extension<Streaming>>,
     pace: Result<Query<Pace>, QueryRejection>,
 ) -> Result<Response, Problem> {
     if !role.sees_details() {
@@ -97,7 +85,6 @@ pub(super) async fn stream(
         return Err(Problem::new(StatusCode::UNAUTHORIZED, problem));
     }
     let Query(pace) = pace.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
-    streaming.iter().for_each(|Extension(Streaming(flag))| flag.store(true, Ordering::Relaxed));
     let feed = Feed {
         api,
         every: Duration::from_secs(pace.every_s.map_or(1, NonZeroU16::get).into()),

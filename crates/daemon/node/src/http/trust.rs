@@ -12,6 +12,7 @@ use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use x509_cert::der::Decode;
 
 /// Certificates to trust. An authority's vouches for those that it has signed, and any other only for itself.
 #[derive(Debug)]
@@ -76,6 +77,8 @@ impl ServerCertVerifier for Trust {
         if self.is_pinned && self.given.contains(shown.as_ref()) {
             return Ok(ServerCertVerified::assertion());
         }
+        // A host without a clock battery boots in 1970. That a certificate has yet to begin protects nobody, but its end does.
+        let now = intermediates.iter().chain([shown]).filter_map(beginning_of).fold(now, UnixTime::max);
         let anchors = self.servers.get(shown.as_ref()).unwrap_or(&self.authorities);
         let check = |anchors| {
             let shown = ParsedCertificate::try_from(shown)?;
@@ -116,6 +119,11 @@ impl ServerCertVerifier for Trust {
     }
 }
 
+fn beginning_of(certificate: &CertificateDer) -> Option<UnixTime> {
+    let validity = x509_cert::Certificate::from_der(certificate).ok()?.tbs_certificate.validity;
+    Some(UnixTime::since_unix_epoch(validity.not_before.to_unix_duration()))
+}
+
 /// What its basic constraints say, if it has any (RFC 5280, 4.1 and 4.2.1.9).
 fn is_authority(certificate: &[u8]) -> Option<bool> {
     const EXTENSIONS: u8 = 0xa3;
@@ -144,6 +152,26 @@ fn elements(mut bytes: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
 mod tests {
     use super::*;
     use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair};
+
+    #[test]
+    fn a_clock_in_1970_refuses_no_certificate_but_a_right_one_refuses_an_old_one() {
+        let (key, mut authority) = (KeyPair::generate().unwrap(), CertificateParams::default());
+        authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let mut ash = CertificateParams::new(["ash".to_owned()]).unwrap();
+        (ash.not_before, ash.not_after) =
+            (rcgen::date_time_ymd(2020, 1, 1), rcgen::date_time_ymd(2021, 1, 1));
+        let (own, root) = (ash.self_signed(&key).unwrap(), authority.self_signed(&key).unwrap());
+        let signed = ash.signed_by(&KeyPair::generate().unwrap(), &Issuer::new(authority, key)).unwrap();
+        for (trusted, shown) in [(&own, &own), (&root, &signed)] {
+            let mut trust = Trust::default();
+            trust.add(trusted.der().clone()).unwrap();
+            let passes = |unix_s| {
+                let now = UnixTime::since_unix_epoch(std::time::Duration::from_secs(unix_s));
+                trust.verify_server_cert(shown.der(), &[], &"ash".try_into().unwrap(), &[], now).is_ok()
+            };
+            assert_eq!([600, 1_600_000_000, 1_800_000_000].map(passes), [true, true, false]);
+        }
+    }
 
     #[test]
     fn only_an_authority_vouches_for_others() {

@@ -1,7 +1,9 @@
 //! The node's links: one UDP socket, and a schedule of what is to be sent or delivered when.
 
+mod listed;
 mod peer;
 mod routes;
+mod socket;
 #[cfg(test)]
 mod tests;
 
@@ -16,15 +18,11 @@ use feederwide_host::Refusal;
 use feederwide_model::{HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES, Train};
 use routes::Destination;
 use serde::{Deserialize, Serialize};
+use socket::Socket;
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::rc::Rc;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
-
-/// What the kernel may hold for the socket, if it allows that much. It is also the bound under a flood.
-const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
 
 /// The datagrams read in one go: about as many as the socket holds, so that no lease waits behind iterates, and no more,
 /// so that a flood cannot hold up the timers.
@@ -74,6 +72,10 @@ struct Departure {
     destination: Destination,
     datagram: Rc<[u8]>,
     copies: u16,
+    /// Whether it begins a train.
+    is_first: bool,
+    /// Where it has come from, if it is another host's and waits to be taken in.
+    source: Option<SocketAddr>,
 }
 
 /// Sends every copy when its controller asked. Nothing is lost inside the process, so there one copy is enough.
@@ -88,7 +90,7 @@ impl Scheduler for AsAsked {
 }
 
 pub(crate) struct Wire {
-    socket: AsyncFd<UdpSocket>,
+    socket: Socket,
     pub routes: Routes,
     pub scheduler: Box<dyn Scheduler>,
     /// By time, and then in order of scheduling.
@@ -100,7 +102,7 @@ pub(crate) struct Wire {
 impl Wire {
     pub fn bind(bundle: &Bundle, scheduler: Option<Box<dyn Scheduler>>) -> Result<Self> {
         let address = bundle.config.links.listen;
-        let socket = open_socket(address).with_context(|| format!("failed to bind UDP {address}"))?;
+        let socket = Socket::bind(address).with_context(|| format!("failed to bind UDP {address}"))?;
         let (routes, scheduler) =
             (Routes::new(bundle, None)?, scheduler.unwrap_or_else(|| Box::new(AsAsked)));
         let counters = WireCounters::default();
@@ -109,8 +111,7 @@ impl Wire {
 
     /// Checks the peers' addresses as [`bind`](Self::bind) would.
     pub fn check(bundle: &Bundle) -> Result<()> {
-        let check = |address| peer::literal(address, bundle.config.links.listen).map(drop);
-        bundle.part.host_addresses().into_values().try_for_each(check)
+        Routes::new(bundle, None).map(drop)
     }
 
     /// Schedules a train of copies of `datagram` for the neighbour on `host`, or else wherever it may be running.
@@ -139,9 +140,16 @@ impl Wire {
     }
 
     fn enqueue(&mut self, now: Instant, destination: Destination, datagram: &Rc<[u8]>, outgoing: Outgoing) {
+        let mut is_first = true;
         self.scheduler.schedule(now, outgoing, &mut |time, copies| {
-            let departure =
-                Departure { destination: destination.clone(), datagram: Rc::clone(datagram), copies };
+            let (destination, datagram) = (destination.clone(), Rc::clone(datagram));
+            let departure = Departure {
+                destination,
+                datagram,
+                copies,
+                is_first: std::mem::take(&mut is_first),
+                source: None,
+            };
             self.scheduled += 1;
             self.schedule.insert((time, self.scheduled), departure);
         });
@@ -154,23 +162,35 @@ impl Wire {
     /// Sends what is due, and gives `deliver` what is due at this node.
     pub fn dispatch(&mut self, now: Instant, mut deliver: impl FnMut(&[u8]) -> Delivered) {
         while let Some(due) = self.schedule.first_entry().filter(|entry| entry.key().0 <= now) {
-            let Departure { destination, datagram, copies } = due.remove();
+            let Departure { destination, datagram, copies, is_first, source } = due.remove();
             match destination {
                 Destination::Own => {
                     self.counters.internal += u64::from(sender_of(&datagram).is_none());
                     // Only a reload can have taken its link away.
-                    let _ = deliver(&datagram);
+                    if let (Ok(Some(origin)), Some(source)) = (deliver(&datagram), source) {
+                        self.routes.learn(origin, source, now);
+                    }
                 }
-                Destination::Peer(peer) => match peer.address() {
-                    Some(address) => (0..copies).for_each(|_| self.send(&datagram, address)),
-                    None => self.counters.unsent += u64::from(copies),
-                },
+                Destination::Peer(peer) => {
+                    let mut peer = peer.borrow_mut();
+                    for copy in 0..copies {
+                        if is_first && copy == 0 {
+                            let ways = peer.send(now);
+                            self.counters.unsent += u64::from(ways.is_empty());
+                            ways.into_iter().for_each(|way| self.send(&datagram, way));
+                        } else if let Some(address) = peer.address() {
+                            self.send(&datagram, address);
+                        } else {
+                            self.counters.unsent += 1;
+                        }
+                    }
+                }
             }
         }
     }
 
     fn send(&mut self, datagram: &[u8], address: SocketAddr) {
-        match self.socket.get_ref().send_to(datagram, address) {
+        match self.socket.send_to(datagram, address) {
             Ok(length) => {
                 self.counters.sent += 1;
                 self.counters.sent_bytes += (length + HEADER_BYTES) as u64;
@@ -181,15 +201,15 @@ impl Wire {
 
     /// Waits until datagrams may have arrived.
     pub async fn readable(&self) -> io::Result<()> {
-        self.socket.readable().await.map(drop)
+        self.socket.readable().await
     }
 
     /// Gives `deliver` a batch of datagrams, which are not yet authenticated. Those about leases go into the schedule.
     pub fn receive(&mut self, mut deliver: impl FnMut(&[u8]) -> Delivered) {
         let mut buffer = [0; MAX_PAYLOAD_BYTES];
         for _ in 0..RECEIVE_BATCH {
-            let datagram = match self.socket.try_io(Interest::READABLE, |socket| socket.recv(&mut buffer)) {
-                Ok(length) => &buffer[..length],
+            let (datagram, source) = match self.socket.receive(&mut buffer) {
+                Ok((length, source)) => (&buffer[..length], source),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 // Any other error on a datagram socket concerns one datagram, which is as good as lost.
                 Err(_) => continue,
@@ -197,38 +217,35 @@ impl Wire {
             self.counters.received += 1;
             self.counters.received_bytes += (datagram.len() + HEADER_BYTES) as u64;
             let outcome = match sender_of(datagram) {
-                Some(from) => self.take_from_host(from, datagram),
-                None => deliver(datagram).map(drop),
+                Some(from) => self.take_from_host(from, datagram, source).map(|()| None),
+                None => deliver(datagram),
             };
             match outcome {
-                Ok(()) => {}
+                Ok(Some(origin)) => self.routes.learn(origin, source, clock::now()),
+                Ok(None) => {}
                 Err(Refusal::OtherVersion) => self.counters.refuse_version(datagram),
                 Err(Refusal::Stray) => self.counters.stray += 1,
             }
         }
     }
 
-    fn take_from_host(&mut self, from: HostId, datagram: &[u8]) -> Result<(), Refusal> {
+    fn take_from_host(&mut self, from: HostId, datagram: &[u8], source: SocketAddr) -> Result<(), Refusal> {
         if !self.routes.hosts.contains_key(&from) {
             return Err(Refusal::Stray);
         }
         let time = self.scheduler.arrival(clock::now(), from, datagram.len());
-        let departure = Departure { destination: Destination::Own, datagram: datagram.into(), copies: 1 };
+        let (destination, datagram, source) = (Destination::Own, datagram.into(), Some(source));
+        let departure = Departure { destination, datagram, copies: 1, is_first: true, source };
         self.scheduled += 1;
         self.schedule.insert((time, self.scheduled), departure);
         Ok(())
     }
 }
 
-/// Each peer whose name does not resolve at present, and why. This waits for the name servers.
+/// Each peer whose name does not resolve at present, and why. This waits for the name servers. With relays, none need resolve.
 pub fn unresolved_peers(bundle: &Bundle) -> Vec<(&str, io::Error)> {
-    let failure = |name| Some((name, peer::look_up(name, bundle.config.links.listen).err()?));
-    bundle.part.host_addresses().into_values().filter_map(failure).collect()
-}
-
-fn open_socket(address: SocketAddr) -> io::Result<AsyncFd<UdpSocket>> {
-    let socket = UdpSocket::bind(address)?;
-    socket.set_nonblocking(true)?;
-    rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
-    clock::watch(socket)
+    let links = &bundle.config.links;
+    let failure = |name| Some((name, listed::look_up(name, links.listen.ip()).err()?));
+    let needed = bundle.part.host_addresses().into_values().filter(|_| links.relays.is_empty());
+    needed.filter_map(failure).collect()
 }

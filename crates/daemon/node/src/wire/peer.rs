@@ -1,92 +1,192 @@
-//! The address of another host. A name that does not resolve is like a host that is down: it costs the links to that
-//! host for as long as it lasts, and nothing else.
+//! Where another host is. It is sent to where its last fresh datagram came from, and searched for when it does not answer.
+//!
+//! A search only adds ways, and each datagram is taken once however many of them work. So it can begin early, and a needless
+//! one costs a few bytes. See `journal/addresses.md`.
 
-use anyhow::{Context, Result};
-use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, OnceLock};
-use std::thread;
+use super::listed::Listed;
+use feederwide_model::Instant;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A search begins once a datagram has had no answer for this long, which leaves most of a lease for finding another way.
+const SEARCH_AFTER: Duration = Duration::from_secs(1);
 
-/// Another host, whose address may not be known yet.
-#[derive(Clone, Default)]
-pub(super) struct Peer(Arc<OnceLock<SocketAddr>>);
+/// After this long, a datagram that is lost explains too little, and the host's name is looked up again.
+const LOOK_UP_AFTER: Duration = Duration::from_secs(3);
+
+/// After this long the host is probably down. The ways then take turns, so that it costs no more than it would with one.
+const LONG_SILENCE: Duration = Duration::from_secs(10);
+
+/// For this long, a search includes the source of an authentic datagram that may be a replay.
+const CALL_LASTS: Duration = Duration::from_secs(5);
+const CALLERS_MAX: usize = 4;
+
+/// While a host is reached through a relay, its listed address is tried this often, since that way is cheaper.
+const TRY_LISTED_EVERY: Duration = Duration::from_secs(600);
+
+pub(super) struct Peer {
+    pub listed: Listed,
+    /// Its address at each relay.
+    relayed: Vec<SocketAddr>,
+    /// The source and the time of its last fresh datagram.
+    found: Option<(SocketAddr, Instant)>,
+    /// Sources that have yet to prove themselves, each until when it is tried. A host that has restarted behind a NAT
+    /// can say nothing fresh before it has been answered there.
+    callers: Vec<(SocketAddr, Instant)>,
+    /// When the first and the last datagram were sent since it was last heard.
+    unanswered: Option<(Instant, Instant)>,
+    try_listed_at: Instant,
+    turn: usize,
+}
 
 impl Peer {
-    /// The host at `host_and_port`, for a socket that is bound to `own`. This never waits for a name server.
-    pub fn at(host_and_port: &str, own: SocketAddr) -> Result<Self> {
-        if let Some(address) = literal(host_and_port, own)? {
-            return Ok(Self(Arc::new(address.into())));
+    pub fn new(listed: Listed, relayed: Vec<SocketAddr>) -> Self {
+        Self {
+            listed,
+            relayed,
+            found: None,
+            callers: Vec::new(),
+            unanswered: None,
+            try_listed_at: Instant::default(),
+            turn: 0,
         }
-        let name = host_and_port.to_owned();
-        Self::once_found(name.clone(), move || look_up(&name, own)).context("failed to start a thread")
     }
 
+    pub fn is_configured_like(&self, other: &Self) -> bool {
+        (&self.listed.host_and_port, &self.relayed) == (&other.listed.host_and_port, &other.relayed)
+    }
+
+    /// Where the further copies of a datagram go. Only the first is searched with.
     pub fn address(&self) -> Option<SocketAddr> {
-        self.0.get().copied()
+        self.ways().next()
     }
 
-    /// A lookup can block for many seconds, so each name has a thread. That ends with the answer, or with the peer.
-    fn once_found(
-        name: String,
-        mut find: impl FnMut() -> io::Result<SocketAddr> + Send + 'static,
-    ) -> io::Result<Self> {
-        let peer = Self::default();
-        let wanted = Arc::downgrade(&peer.0);
-        thread::Builder::new().name("lookup".to_owned()).spawn(move || {
-            for attempt in 1_u64.. {
-                let Some(address) = wanted.upgrade() else { break };
-                match find() {
-                    Ok(found) => return address.set(found).expect("only this thread sets it"),
-                    Err(error) if attempt.is_power_of_two() => {
-                        tracing::warn!(peer = name, %error, attempt, "a peer's name does not resolve; trying again")
-                    }
-                    Err(_) => {}
-                }
-                thread::sleep(RETRY_AFTER);
-            }
-        })?;
-        Ok(peer)
+    /// Where a datagram goes that is sent `now`.
+    pub fn send(&mut self, now: Instant) -> Vec<SocketAddr> {
+        if let Some(error) = self.listed.take_answer().filter(|_| self.relayed.is_empty()) {
+            let peer = &self.listed.host_and_port;
+            tracing::warn!(peer, %error, "a peer's name does not resolve; trying again");
+        }
+        self.callers.retain(|&(_, until)| now < until);
+        let since = match self.unanswered {
+            Some((first, last)) if now < last + LONG_SILENCE => first,
+            // Nothing has been asked of it lately, so it may well be up.
+            Some(_) => Instant::from_micros(now.as_micros() - SEARCH_AFTER.as_micros() as u64),
+            None => now,
+        };
+        self.unanswered = Some((since, now));
+        let silence = now - since;
+        if self.found.is_none() || silence >= LOOK_UP_AFTER {
+            self.listed.look_up_again(now);
+        }
+        let mut ways = Vec::from_iter(self.ways());
+        if !self.callers.is_empty() {
+            ways.extend(self.callers.iter().map(|&(caller, _)| caller));
+        } else if silence >= LONG_SILENCE {
+            self.turn += 1;
+            return Vec::from_iter(self.turn.checked_rem(ways.len()).map(|turn| ways[turn]));
+        } else if let Some((found, _)) = self.found.filter(|_| silence < SEARCH_AFTER) {
+            ways = if self.is_listed_due(found, now) { self.listed.addresses.clone() } else { Vec::new() };
+            ways.push(found);
+        }
+        let is_first = |&(place, way): &(usize, &SocketAddr)| !ways[..place].contains(way);
+        ways.iter().enumerate().filter(is_first).map(|(_, &way)| way).collect()
     }
-}
 
-/// The address, or nothing for a name. It is an error if `host_and_port` cannot come right by waiting.
-pub(super) fn literal(host_and_port: &str, own: SocketAddr) -> Result<Option<SocketAddr>> {
-    let has_port = host_and_port.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-    let is_name = has_port && host_and_port.parse::<SocketAddr>().is_err();
-    let address = (!is_name).then(|| look_up(host_and_port, own)).transpose();
-    address.with_context(|| format!("failed to look up the peer {host_and_port}"))
-}
+    /// Notes the source of a fresh datagram.
+    pub fn follow(&mut self, source: SocketAddr, now: Instant) {
+        (self.found, self.unanswered) = (Some((source, now)), None);
+        self.callers.retain(|&(caller, _)| caller != source);
+        self.listed.end_search();
+    }
 
-/// The first address of `host_and_port` that a socket bound to `own` can send to.
-pub(super) fn look_up(host_and_port: &str, own: SocketAddr) -> io::Result<SocketAddr> {
-    let usable = host_and_port.to_socket_addrs()?.find(|address| address.is_ipv4() == own.is_ipv4());
-    usable.ok_or_else(|| io::Error::other(format!("it has no address that {own} can reach")))
+    /// Notes the source of an authentic datagram that may be a replay. That moves nothing.
+    pub fn note_call(&mut self, source: SocketAddr, now: Instant) {
+        self.callers.retain(|&(caller, _)| caller != source);
+        self.callers.insert(0, (source, now + CALL_LASTS));
+        self.callers.truncate(CALLERS_MAX);
+    }
+
+    /// Whether this address is known to be its own.
+    pub fn is_at(&self, address: SocketAddr, now: Instant) -> bool {
+        self.found.is_some_and(|(found, at)| found == address && now < at + LONG_SILENCE)
+            || self.listed.addresses.contains(&address)
+            || self.relayed.contains(&address)
+    }
+
+    fn ways(&self) -> impl Iterator<Item = SocketAddr> {
+        let found = self.found.map(|(found, _)| found);
+        let known = self.relayed.iter().chain(&self.listed.addresses).copied();
+        found.into_iter().chain(known.filter(move |&way| Some(way) != found))
+    }
+
+    fn is_listed_due(&mut self, found: SocketAddr, now: Instant) -> bool {
+        let is_due = self.relayed.contains(&found) && self.try_listed_at <= now;
+        if is_due {
+            self.try_listed_at = now + TRY_LISTED_EVERY;
+            self.listed.look_up_again(now);
+        }
+        is_due
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::sync::mpsc;
 
-    #[test]
-    fn a_name_is_tried_until_it_resolves() {
-        let (address, (answer, answers)) = (SocketAddr::from(([127, 0, 0, 9], 7400)), mpsc::sync_channel(0));
-        let peer = Peer::once_found("ash".to_owned(), move || answers.recv().unwrap()).unwrap();
-        answer.send(Err(io::Error::other("no such name"))).unwrap();
-        assert_eq!(peer.address(), None);
-        answer.send(Ok(address)).unwrap();
-        assert!(answer.send(Ok(address)).is_err(), "the thread has ended");
-        assert_eq!(peer.address(), Some(address));
+    const LISTED: SocketAddr = at(1);
+    const RELAYS: [SocketAddr; 2] = [at(2), at(3)];
+    const ELSEWHERE: SocketAddr = at(4);
+
+    const fn at(last: u8) -> SocketAddr {
+        SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(127, 0, 0, last)), 7400)
+    }
+
+    fn ms(ms: u64) -> Instant {
+        Instant::from_micros(1_000_000_000 + ms * 1000)
+    }
+
+    fn found_at(source: SocketAddr) -> Peer {
+        let mut peer = Peer::new(Listed::new(&LISTED.to_string(), LISTED.ip()).unwrap(), RELAYS.into());
+        assert_eq!(peer.send(ms(0)), [RELAYS[0], RELAYS[1], LISTED]);
+        peer.follow(source, ms(0));
+        peer
     }
 
     #[test]
-    fn an_address_that_can_never_be_reached_is_refused() {
-        let own = SocketAddr::from(([127, 0, 0, 1], 7400));
-        for bad in ["[::1]:7400", "ash"] {
-            assert!(Peer::at(bad, own).is_err(), "{bad}");
+    fn a_silent_peer_is_searched_for_on_every_way_and_later_on_each_in_turn() {
+        let (mut peer, all) = (found_at(ELSEWHERE), [ELSEWHERE, RELAYS[0], RELAYS[1], LISTED]);
+        assert_eq!([peer.send(ms(5000)), peer.send(ms(5900))], [[ELSEWHERE]; 2]);
+        assert_eq!(peer.send(ms(6000)), all);
+        let mut turns = Vec::from_iter((0..4).flat_map(|turn| peer.send(ms(15_000 + turn))));
+        turns.sort();
+        assert_eq!(turns, [1, 2, 3, 4].map(at));
+        assert_eq!(peer.send(ms(99_000)), all, "after a pause the search begins anew");
+        peer.follow(LISTED, ms(99_100));
+        assert_eq!(peer.send(ms(99_200)), [LISTED]);
+    }
+
+    #[test]
+    fn a_possible_replay_is_answered_for_a_while_but_moves_nothing() {
+        let mut peer = found_at(LISTED);
+        (4..100).for_each(|last| peer.note_call(at(last), ms(0)));
+        let ways = peer.send(ms(1));
+        assert_eq!((ways[0], ways.contains(&at(99)), ways.len()), (LISTED, true, 3 + CALLERS_MAX));
+        assert_eq!(peer.address(), Some(LISTED));
+        peer.follow(LISTED, ms(4900));
+        assert_eq!(peer.send(ms(5000)), [LISTED]);
+    }
+
+    #[test]
+    fn the_listed_address_is_tried_now_and_then_ahead_of_a_relay() {
+        let mut peer = found_at(RELAYS[1]);
+        let mut tries = 0;
+        for second in 0..1500 {
+            let ways = peer.send(ms(second * 1000));
+            tries += u32::from(ways == [LISTED, RELAYS[1]]);
+            assert!(ways.ends_with(&[RELAYS[1]]) && !ways.contains(&RELAYS[0]));
+            peer.follow(RELAYS[1], ms(second * 1000));
         }
+        assert_eq!(tries, 3);
     }
 }

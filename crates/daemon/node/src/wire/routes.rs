@@ -1,37 +1,42 @@
 //! Where each link leads.
 
+use super::listed::Listed;
 use super::peer::Peer;
-use crate::Bundle;
+use crate::{Bundle, Endpoint};
 use anyhow::Result;
-use feederwide_controller::Address;
-use feederwide_model::HostId;
+use feederwide_controller::{Address, Origin};
+use feederwide_model::{HostId, Instant};
+use std::cell::RefCell;
 use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
 
 #[derive(Clone)]
 pub(super) enum Destination {
     /// This node.
     Own,
-    Peer(Peer),
+    Peer(Rc<RefCell<Peer>>),
 }
 
 pub(crate) struct Routes {
     /// Where the neighbour on each link may be running, with that host's number unless both buses are in one shard.
     pub(super) links: HashMap<Address, Vec<(Option<HostId>, Destination)>>,
-    pub(super) hosts: HashMap<HostId, Peer>,
-    /// The same peers, by `host:port`.
-    pub(super) named: HashMap<String, Peer>,
+    pub(super) hosts: HashMap<HostId, Rc<RefCell<Peer>>>,
 }
 
 impl Routes {
-    /// A name keeps the address that it had in the `former` routes, since the name server may be out of reach by now.
+    /// A host stays where the `former` routes have found it, unless it is listed anew. The name server may be out of reach by now.
     pub fn new(bundle: &Bundle, former: Option<&Self>) -> Result<Self> {
-        let (part, own) = (&bundle.part, bundle.config.links.listen);
-        let (mut hosts, mut named) = (HashMap::new(), HashMap::new());
+        let (part, links, mut hosts) = (&bundle.part, &bundle.config.links, HashMap::new());
         for (host, address) in part.host_addresses() {
-            let known = former.and_then(|former| former.named.get(address)).cloned();
-            let peer = known.map_or_else(|| Peer::at(address, own), Ok)?;
-            hosts.insert(host, peer.clone());
-            named.insert(address.to_owned(), peer);
+            let listed = Listed::new(address, links.listen.ip())?;
+            let relayed = links.relays.iter().map(|relay| {
+                Ok(SocketAddr::from((relay.address_of(host)?, address.parse::<Endpoint>()?.port)))
+            });
+            let peer = Peer::new(listed, relayed.collect::<Result<_>>()?);
+            let known = former.and_then(|former| former.hosts.get(&host));
+            let known = known.filter(|known| known.borrow().is_configured_like(&peer)).cloned();
+            hosts.insert(host, known.unwrap_or_else(|| Rc::new(peer.into())));
         }
         let shard_of = part.shard_of();
         let destinations = |Address { to, from }| match &part.failover {
@@ -51,6 +56,20 @@ impl Routes {
             (Address { to: link.child, from: link.parent }, peers.collect())
         });
         let links = links.map(|address| (address, destinations(address))).chain(notices).collect();
-        Ok(Self { links, hosts, named })
+        Ok(Self { links, hosts })
+    }
+
+    /// Learns from the `source` of an authentic datagram. One that a standby has forwarded tells nothing of its writer.
+    pub(super) fn learn(&self, Origin { host, is_fresh }: Origin, source: SocketAddr, now: Instant) {
+        let Some(peer) = self.hosts.get(&host) else { return };
+        let is_there = |peer: &Rc<RefCell<Peer>>| peer.borrow().is_at(source, now);
+        if !is_there(peer) && self.hosts.values().any(is_there) {
+            return;
+        }
+        if is_fresh {
+            peer.borrow_mut().follow(source, now)
+        } else {
+            peer.borrow_mut().note_call(source, now)
+        }
     }
 }

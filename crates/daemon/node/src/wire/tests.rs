@@ -1,6 +1,7 @@
 use super::*;
 use crate::{FailoverPlan, Part};
 use feederwide_model::{BusId, Site};
+use std::net::UdpSocket;
 use std::time::Duration;
 
 const START: Instant = Instant::from_micros(1_000_000);
@@ -62,13 +63,25 @@ async fn a_scheduler_decides_for_links_inside_the_process_too() {
 
 #[tokio::test]
 async fn a_reload_keeps_the_address_of_a_name_that_no_longer_resolves() {
-    let (mut former, socket) = wire(None);
-    let (name, known) = ("ash.invalid:7400".to_owned(), former.routes.hosts[&HostId(1)].clone());
-    former.routes.named.insert(name.clone(), known);
+    let ((former, socket), name) = (wire(None), "ash.invalid:7400".to_owned());
+    former.routes.hosts[&HostId(1)].borrow_mut().listed.host_and_port.clone_from(&name);
     let candidates = [(BusId(3), vec![HostId(1)])].into();
     let failover = Some(FailoverPlan { candidates, ..FailoverPlan::default() });
     let bundle = Bundle::for_test(Part { peers: [(BusId(3), name)].into(), failover, ..Part::default() });
     let once = Routes::new(&bundle, Some(&former.routes)).unwrap();
     let twice = Routes::new(&bundle, Some(&once)).unwrap();
-    assert_eq!(twice.hosts[&HostId(1)].address(), socket.local_addr().ok());
+    assert_eq!(twice.hosts[&HostId(1)].borrow().address(), socket.local_addr().ok());
+}
+
+#[test]
+fn a_datagram_that_a_standby_has_forwarded_does_not_move_its_writer() {
+    let [holder, standby, behind_nat] = [1, 2, 3].map(|last| SocketAddr::from(([127, 0, 0, last], 7400)));
+    let addresses = [(HostId(1), holder.to_string()), (HostId(2), standby.to_string())].into();
+    let failover = Some(FailoverPlan { addresses, ..FailoverPlan::default() });
+    let routes = Routes::new(&Bundle::for_test(Part { failover, ..Part::default() }), None).unwrap();
+    let after = |host, source| {
+        routes.learn(Origin { host: HostId(host), is_fresh: true }, source, START);
+        routes.hosts[&HostId(host)].borrow().address().unwrap()
+    };
+    assert_eq!([after(1, standby), after(2, behind_nat), after(1, behind_nat)], [holder, behind_nat, holder]);
 }

@@ -18,7 +18,7 @@ mod tls;
 pub(crate) use tls::Identity;
 
 use super::{Answers, Extension};
-use crate::{SunSpecUnit, clock, http};
+use crate::{SunSpecUnit, clock};
 use feederwide_csip::{EndDevice, Lfdi, Server, Setup, UNVISITED};
 use feederwide_model::{Device, DeviceId, DeviceTiming};
 use feederwide_supervisor::{Answer, Cause, Change, Failure, Reading, Request, Writes};
@@ -242,7 +242,7 @@ async fn notify(server: Shared, lfdi: Lfdi, ports: Arc<Ports>, visited: Arc<Noti
             visited.notified().await;
             continue;
         };
-        let outcome = match timeout(http::GREETING_TIME, ports.notify(lfdi, &notification)).await {
+        let outcome = match timeout(crate::patience::STEP_TIME, ports.notify(lfdi, &notification)).await {
             Ok(outcome) => outcome.map_err(|error| format!("{error:#}")),
             Err(_) => Err("no answer in time".into()),
         };

@@ -3,7 +3,8 @@
 use super::tls::{Identity, lfdi_of};
 use super::{Clients, Shared, lock};
 use crate::clock;
-use crate::http::{self, Authenticated, GREETING_TIME};
+use crate::http::{self, Authenticated};
+use crate::patience::STEP_TIME;
 use anyhow::{Result, ensure};
 use axum::Router;
 use axum::extract::Request;
@@ -88,7 +89,7 @@ async fn greet(
         clients.admission.wait(from).await;
         acceptor.accept(stream).await
     };
-    let Ok(Ok(stream)) = timeout(GREETING_TIME, handshake).await else { return };
+    let Ok(Ok(stream)) = timeout(STEP_TIME, handshake).await else { return };
     let Some(lfdi) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).map(lfdi_of) else {
         return;
     };
@@ -99,7 +100,7 @@ async fn greet(
     let routes = Router::new().fallback(async move |request: Request| {
         answer(request, lfdi, from, &clients).await.unwrap_or_else(|| Server::refuse_stranger(lfdi))
     });
-    timeout(http::CONNECTION_TIME, http::converse(stream, routes, authenticated)).await.unwrap_or_default();
+    http::for_its_time(authenticated.clone(), http::converse(stream, routes, authenticated)).await;
 }
 
 /// Nothing unless the client is served here, from the start of the request to its end.

@@ -1,0 +1,33 @@
+//! The addresses that hosts have at the fleet's relays. See `docs/operate/mobile-networks.md`.
+
+use anyhow::{Result, ensure};
+use feederwide_model::HostId;
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+use std::net::Ipv4Addr;
+
+/// The first addresses of a relay's network are for the relay itself, and for the operator's machines.
+const FIRST_HOST: u32 = 256;
+
+/// One relay, as a node knows it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayConfig {
+    /// The addresses of its tunnels. A host's follows from its number, so a new host changes nobody's settings.
+    pub network: Ipv4Net,
+}
+
+impl RelayConfig {
+    /// The address of the relay itself.
+    pub fn own_address(&self) -> Ipv4Addr {
+        Ipv4Addr::from_bits(self.network.network().to_bits().saturating_add(1))
+    }
+
+    /// That of a host.
+    pub fn address_of(&self, host: HostId) -> Result<Ipv4Addr> {
+        let first = self.network.network().to_bits().saturating_add(FIRST_HOST);
+        let address = Ipv4Addr::from_bits(first.saturating_add(host.0));
+        ensure!(address < self.network.broadcast(), "{} is too small for host {host}", self.network);
+        Ok(address)
+    }
+}
