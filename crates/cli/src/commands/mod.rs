@@ -13,6 +13,7 @@ mod order;
 mod provision;
 mod publish;
 mod register;
+mod relays;
 mod report;
 mod run;
 mod secrets;
@@ -69,6 +70,8 @@ pub enum Operate {
     Register(register::Args),
     /// Divide a case among hosts, and write the bundle of settings and keys for each.
     Provision(provision::Args),
+    /// Write the files by which hosts behind a carrier's NAT reach each other through relays.
+    Relays(relays::Args),
     /// Check bundles and their stores, without starting or changing anything.
     Validate(validate::Args),
     /// Say what a SunSpec device can do, and what would stop a node from driving it.
@@ -135,6 +138,7 @@ impl Command {
             Self::Study(Study::Report(args)) => report::run(&args),
             Self::Operate(Operate::Register(args)) => register::run(&args),
             Self::Operate(Operate::Provision(args)) => provision::run(&args),
+            Self::Operate(Operate::Relays(args)) => relays::run(&args),
             Self::Operate(Operate::Validate(args)) => validate::run(&args, feederwide_testnode::load),
             Self::Operate(Operate::Probe(args)) => probe::run(&args),
             Self::Operate(Operate::Publish(args)) => publish::run(&args),

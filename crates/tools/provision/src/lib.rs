@@ -15,6 +15,7 @@ mod partition;
 mod past;
 mod register;
 mod regroup;
+mod relays;
 mod replan;
 mod roster;
 mod rotation;
@@ -37,6 +38,7 @@ pub use occasion::Occasion;
 pub use partition::partition;
 pub use past::Past;
 pub use register::{Draft, NewDevices, REGISTER_FILE, Register, draft_register};
+pub use relays::{RELAY_PORT, RelayFiles, RelayRequest};
 pub use replan::Grouping;
 pub use roster::{ROSTER_FILE, Recipient, Roster, hosts_in};
 pub use rotation::{Rotation, RotationStep};
@@ -50,7 +52,7 @@ use feederwide_grid::Case;
 use feederwide_model::{BusId, Connection, DeviceId, Fingerprint, Forecast, HostId, Policy, Session, Site};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, FlowRow, HttpConfig, LinksConfig,
-    NodeConfig, Row, Submission,
+    NodeConfig, Row, Submission, UnitDriver,
 };
 use rayon::prelude::*;
 use share::Shares;
@@ -313,6 +315,15 @@ impl<'a> Division<'a> {
             let host = self.candidates_of(tree.buses.start).into_iter().find(can_run_all)?;
             Some((&self.hosts[host], network.sites()[tree.buses.start].bus))
         })
+    }
+
+    /// How many of a host's own devices are clients of IEEE 2030.5, by the register.
+    pub fn clients_of(&self, host: usize) -> usize {
+        let Some(DevicesConfig::Sunspec(table)) = self.tables.get(&HostId(host as u32)) else { return 0 };
+        let own = self.buses_of[host].iter().flat_map(|&bus| &self.sites[bus].devices);
+        own.filter_map(|device| table.unit_of(device.id))
+            .filter(|unit| unit.driver == UnitDriver::Csip)
+            .count()
     }
 
     /// The case.

@@ -8,7 +8,8 @@ use feederwide_node::{BundleError, StoreError};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::{panic, process};
-use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 /// Which node to run, and how it logs.
 #[derive(clap::Args)]
@@ -58,9 +59,12 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         .with_target(false)
         .log_internal_errors(false)
         .with_max_level(args.log_level);
+    // The TURN client tells of every bad packet, so a stranger could fill the log.
+    let quiet = ["turn_", "stun_"].map(|library| (library, LevelFilter::OFF));
+    let filter = Targets::new().with_default(args.log_level).with_targets(quiet);
     match args.log_format {
-        LogFormat::Text => log.init(),
-        LogFormat::Json => log.json().flatten_event(true).init(),
+        LogFormat::Text => log.finish().with(filter).init(),
+        LogFormat::Json => log.json().flatten_event(true).finish().with(filter).init(),
     }
     let dir = args.bundle.clone();
     let outcome = feederwide_node::run(move || load(&dir), args.data_dir.as_deref(), crate::COMMIT);

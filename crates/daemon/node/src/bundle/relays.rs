@@ -15,9 +15,17 @@ const FIRST_HOST: u32 = 256;
 pub struct RelayConfig {
     /// The addresses of its tunnels. A host's follows from its number, so a new host changes nobody's settings.
     pub network: Ipv4Net,
+    /// The public `host:port` of its TURN server. Without one, each datagram has a tunnel's headers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn: Option<String>,
 }
 
 impl RelayConfig {
+    /// A host's password at the TURN servers. It follows from the host's token, which they cannot work out from it.
+    pub fn password_of(token: &str) -> String {
+        blake3::Hash::from(blake3::derive_key("feederwide 1 relay password", token.as_bytes())).to_string()
+    }
+
     /// The address of the relay itself.
     pub fn own_address(&self) -> Ipv4Addr {
         Ipv4Addr::from_bits(self.network.network().to_bits().saturating_add(1))

@@ -320,7 +320,7 @@ impl Engine {
         let driven = running.flat_map(|site| site.equipment()).collect();
         untimed::check_reload(&bundle, self.host.device_records(), &driven)?;
         self.wire.scheduler.reload()?;
-        self.wire.routes = routes;
+        self.wire.reroute(routes);
         self.host.reload(config, clock::read(), &mut self.outputs);
         self.carry_out_all();
         let unanswered = self.devices.load(driver, &bundle);

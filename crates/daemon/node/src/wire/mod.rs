@@ -1,68 +1,37 @@
 //! The node's links: one UDP socket, and a schedule of what is to be sent or delivered when.
 
+mod allocation;
+mod counters;
 mod listed;
 mod peer;
 mod routes;
+mod shortcuts;
 mod socket;
 #[cfg(test)]
 mod tests;
 
+pub use counters::WireCounters;
 pub(crate) use routes::Routes;
 
 use crate::extensions::{Outgoing, Scheduler};
 use crate::{Bundle, clock};
 use anyhow::{Context, Result};
-use feederwide_controller::{Address, FRAMING, Origin, addressee, version_of};
+use feederwide_controller::{Address, Origin};
 use feederwide_failover::sender_of;
 use feederwide_host::Refusal;
-use feederwide_model::{HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES, Train};
+use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train};
 use routes::Destination;
-use serde::{Deserialize, Serialize};
+use shortcuts::Shortcuts;
 use socket::Socket;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::task::Poll;
 
 /// The datagrams read in one go: about as many as the socket holds, so that no lease waits behind iterates, and no more,
 /// so that a flood cannot hold up the timers.
 const RECEIVE_BATCH: usize = 4096;
-
-/// A node's traffic in this incarnation. What its links made of the datagrams is in each bus's status.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WireCounters {
-    /// Sent over UDP.
-    pub sent: u64,
-    /// Refused by the kernel or for a name that has not resolved, and so lost.
-    pub unsent: u64,
-    /// Received over UDP.
-    pub received: u64,
-    /// Received, but for no link of this node.
-    pub stray: u64,
-    /// Received for a link of this node, but in another version of the format.
-    pub other_version: u64,
-    /// Delivered between two of the node's own controllers.
-    pub internal: u64,
-    /// The bytes of those that were sent, with their UDP and IPv4 headers.
-    #[serde(default)]
-    pub sent_bytes: u64,
-    /// Likewise of those that were received.
-    #[serde(default)]
-    pub received_bytes: u64,
-}
-
-impl WireCounters {
-    /// The claim cannot be authenticated, so it is logged ever more rarely.
-    fn refuse_version(&mut self, datagram: &[u8]) {
-        self.other_version += 1;
-        if self.other_version.is_power_of_two() {
-            let neighbour = addressee(datagram).map(|address| address.from.0);
-            let (theirs, ours, count) = (version_of(datagram), FRAMING, self.other_version);
-            let message = "a neighbour speaks another version of the wire format";
-            tracing::error!(neighbour, theirs, ours, count, "{message}");
-        }
-    }
-}
 
 /// What the host has made of a datagram.
 type Delivered = Result<Option<Origin>, Refusal>;
@@ -114,6 +83,16 @@ impl Wire {
         Routes::new(bundle, None).map(drop)
     }
 
+    /// Takes the routes of another bundle. It keeps its ports at the relays that stay as they are.
+    pub fn reroute(&mut self, routes: Routes) {
+        for former in std::mem::replace(&mut self.routes, routes).relays {
+            if let Some(relay) = self.routes.relays.iter_mut().find(|relay| relay.is_configured_like(&former))
+            {
+                *relay = former;
+            }
+        }
+    }
+
     /// Schedules a train of copies of `datagram` for the neighbour on `host`, or else wherever it may be running.
     pub fn transmit(
         &mut self,
@@ -156,7 +135,8 @@ impl Wire {
     }
 
     pub fn next_due(&self) -> Option<Instant> {
-        self.schedule.first_key_value().map(|(&(time, _), _)| time)
+        let departure = self.schedule.first_key_value().map(|(&(time, _), _)| time);
+        self.routes.relays.iter().filter_map(Shortcuts::wake).chain(departure).min()
     }
 
     /// Sends what is due, and gives `deliver` what is due at this node.
@@ -177,9 +157,10 @@ impl Wire {
                         if is_first && copy == 0 {
                             let ways = peer.send(now);
                             self.counters.unsent += u64::from(ways.is_empty());
-                            ways.into_iter().for_each(|way| self.send(&datagram, way));
+                            ways.into_iter()
+                                .for_each(|way| self.send(&datagram, way, peer.is_answering(now), now));
                         } else if let Some(address) = peer.address() {
-                            self.send(&datagram, address);
+                            self.send(&datagram, address, peer.is_answering(now), now);
                         } else {
                             self.counters.unsent += 1;
                         }
@@ -187,24 +168,30 @@ impl Wire {
                 }
             }
         }
+        self.routes.relays.iter_mut().for_each(|relay| relay.poll(now, &mut self.counters));
     }
 
-    fn send(&mut self, datagram: &[u8], address: SocketAddr) {
-        match self.socket.send_to(datagram, address) {
-            Ok(length) => {
-                self.counters.sent += 1;
-                self.counters.sent_bytes += (length + HEADER_BYTES) as u64;
+    fn send(&mut self, datagram: &[u8], address: SocketAddr, is_answering: bool, now: Instant) {
+        if let Some(relay) = self.routes.relay_of(address) {
+            if !is_answering {
+                relay.doubt(address, now);
+            } else if relay.send(datagram, address, &self.socket, now, &mut self.counters) {
+                return;
             }
-            Err(_) => self.counters.unsent += 1,
         }
+        self.counters.note_sent(self.socket.send_to(datagram, address));
     }
 
     /// Waits until datagrams may have arrived.
     pub async fn readable(&self) -> io::Result<()> {
-        self.socket.readable().await
+        std::future::poll_fn(|context| {
+            let sockets = self.routes.relays.iter().filter_map(Shortcuts::socket).chain([&self.socket]);
+            sockets.map(|socket| socket.poll_readable(context)).find(Poll::is_ready).unwrap_or(Poll::Pending)
+        })
+        .await
     }
 
-    /// Gives `deliver` a batch of datagrams, which are not yet authenticated. Those about leases go into the schedule.
+    /// Gives `deliver` a batch of datagrams from each socket. They are not yet authenticated. Those about leases go into the schedule.
     pub fn receive(&mut self, mut deliver: impl FnMut(&[u8]) -> Delivered) {
         let mut buffer = [0; MAX_PAYLOAD_BYTES];
         for _ in 0..RECEIVE_BATCH {
@@ -214,18 +201,35 @@ impl Wire {
                 // Any other error on a datagram socket concerns one datagram, which is as good as lost.
                 Err(_) => continue,
             };
-            self.counters.received += 1;
-            self.counters.received_bytes += (datagram.len() + HEADER_BYTES) as u64;
-            let outcome = match sender_of(datagram) {
-                Some(from) => self.take_from_host(from, datagram, source).map(|()| None),
-                None => deliver(datagram),
-            };
-            match outcome {
-                Ok(Some(origin)) => self.routes.learn(origin, source, clock::now()),
-                Ok(None) => {}
-                Err(Refusal::OtherVersion) => self.counters.refuse_version(datagram),
-                Err(Refusal::Stray) => self.counters.stray += 1,
+            self.counters.note_received(datagram.len());
+            let relay = self.routes.relay_of(source);
+            if !relay.is_some_and(|relay| relay.overhear(datagram, source, clock::now(), &mut self.counters))
+            {
+                self.take(datagram, source, &mut deliver);
             }
+        }
+        for relay in 0..self.routes.relays.len() {
+            for _ in 0..RECEIVE_BATCH {
+                let Some(packet) = self.routes.relays[relay].receive(clock::now(), &mut self.counters) else {
+                    break;
+                };
+                if let Some((datagram, source)) = packet {
+                    self.take(&datagram, source, &mut deliver);
+                }
+            }
+        }
+    }
+
+    fn take(&mut self, datagram: &[u8], source: SocketAddr, mut deliver: impl FnMut(&[u8]) -> Delivered) {
+        let outcome = match sender_of(datagram) {
+            Some(from) => self.take_from_host(from, datagram, source).map(|()| None),
+            None => deliver(datagram),
+        };
+        match outcome {
+            Ok(Some(origin)) => self.routes.learn(origin, source, clock::now()),
+            Ok(None) => {}
+            Err(Refusal::OtherVersion) => self.counters.refuse_version(datagram),
+            Err(Refusal::Stray) => self.counters.stray += 1,
         }
     }
 

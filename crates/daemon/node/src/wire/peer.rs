@@ -93,6 +93,13 @@ impl Peer {
         ways.iter().enumerate().filter(is_first).map(|(_, &way)| way).collect()
     }
 
+    /// Whether it is not being searched for.
+    pub fn is_answering(&self, now: Instant) -> bool {
+        self.found.is_some()
+            && self.callers.is_empty()
+            && self.unanswered.is_none_or(|(first, _)| now < first + SEARCH_AFTER)
+    }
+
     /// Notes the source of a fresh datagram.
     pub fn follow(&mut self, source: SocketAddr, now: Instant) {
         (self.found, self.unanswered) = (Some((source, now)), None);

@@ -2,6 +2,7 @@
 
 use super::listed::Listed;
 use super::peer::Peer;
+use super::shortcuts::Shortcuts;
 use crate::{Bundle, Endpoint};
 use anyhow::Result;
 use feederwide_controller::{Address, Origin};
@@ -22,6 +23,7 @@ pub(crate) struct Routes {
     /// Where the neighbour on each link may be running, with that host's number unless both buses are in one shard.
     pub(super) links: HashMap<Address, Vec<(Option<HostId>, Destination)>>,
     pub(super) hosts: HashMap<HostId, Rc<RefCell<Peer>>>,
+    pub(super) relays: Vec<Shortcuts>,
 }
 
 impl Routes {
@@ -56,7 +58,12 @@ impl Routes {
             (Address { to: link.child, from: link.parent }, peers.collect())
         });
         let links = links.map(|address| (address, destinations(address))).chain(notices).collect();
-        Ok(Self { links, hosts })
+        Ok(Self { links, hosts, relays: Shortcuts::of(bundle)? })
+    }
+
+    /// The shortcuts at the relay in whose tunnels this address is.
+    pub(super) fn relay_of(&mut self, address: SocketAddr) -> Option<&mut Shortcuts> {
+        self.relays.iter_mut().find(|relay| relay.serves(address))
     }
 
     /// Learns from the `source` of an authentic datagram. One that a standby has forwarded tells nothing of its writer.

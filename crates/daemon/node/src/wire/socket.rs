@@ -4,6 +4,7 @@ use crate::clock;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::task::{Context, Poll};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -25,9 +26,9 @@ impl Socket {
         self.0.get_ref().send_to(datagram, address)
     }
 
-    /// Waits until datagrams may have arrived.
-    pub async fn readable(&self) -> io::Result<()> {
-        self.0.readable().await.map(drop)
+    /// Whether datagrams may have arrived.
+    pub fn poll_readable(&self, context: &mut Context) -> Poll<io::Result<()>> {
+        self.0.poll_read_ready(context).map_ok(drop)
     }
 
     /// The length and the source of the next datagram.
