@@ -1,10 +1,12 @@
 """The server for IEEE 2030.5 on running nodes, against the client py20305 and against OpenSSL."""
 
+import contextlib
 import itertools
 import json
 import os
 import re
 import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -102,6 +104,24 @@ def test_a_stranger_or_a_bad_request_is_refused_and_learns_nothing(program, tmp_
         assert fleet.ask("device-0", "POST", f"{own}/mup", " " * 65537)[0] == 413
         assert fleet.ask("device-0", "PUT", f"{own}/der/1/derg", "<DERSettings/>")[0] == 400
         wait_for(lambda: any("missing field `setMaxW`" in device["problem"] for device in fleet.status("devices")))
+
+
+def test_clients_count_in_the_budget_and_keep_their_connections_between_polls(program, command, tmp_path):
+    with Fleet(program, tmp_path, has_standbys=False) as fleet:
+        provision = ["provision", "case", "--hosts", "hosts.txt", "--first-fleet", "--out"]
+        said = [command(*provision, *rest, cwd=tmp_path) for rest in (["bare"], ["again", "--register", "register.csv"])]
+        without, with_clients = (float(re.search(r"([\d.]+) GB a month", text)[1]) for text in said)
+        assert with_clients - without == pytest.approx(2 * 1.8, abs=0.2)
+
+        fleet.wait_until_serving()
+        with contextlib.closing(fleet.connect("device-0")) as client:
+            client.request("GET", "/dcap")
+            client.getresponse().read()
+            # One that never begins its handshake has been waited for longer than a poll takes to come.
+            with socket.create_connection((client.host, client.port)) as silent:
+                assert silent.recv(1) == b""
+            client.request("GET", "/dcap")
+            assert client.getresponse().status == 200
 
 
 def test_a_certificate_for_another_key_is_refused_before_the_node_starts(program, tmp_path):

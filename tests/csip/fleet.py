@@ -114,14 +114,18 @@ class Fleet(contextlib.ExitStack):
     def path_of(self, device):
         return re.search(r"/edev/\d+", self.ask(f"device-{device}", "GET", "/dcap")[1])[0]
 
-    def ask(self, name, method, path, body=None, ciphers="ECDHE-ECDSA-AES128-CCM8"):
-        """The status and the body of the answer to the client whose certificate has this name."""
+    def connect(self, name, ciphers="ECDHE-ECDSA-AES128-CCM8"):
+        """As the client whose certificate has this name."""
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.load_verify_locations(self.authority.path)
         context.set_ciphers(f"{ciphers}:@SECLEVEL=0")
         if name:
             context.load_cert_chain(self.folder / f"{name}.pem", self.folder / f"{name}.key")
-        with contextlib.closing(http.client.HTTPSConnection("127.0.0.1", self.port, context=context)) as connection:
+        return http.client.HTTPSConnection("127.0.0.1", self.port, context=context)
+
+    def ask(self, name, method, path, body=None, **options):
+        """The status and the body of the answer to that client."""
+        with contextlib.closing(self.connect(name, **options)) as connection:
             connection.request(method, path, body)
             answer = connection.getresponse()
             return answer.status, answer.read().decode()

@@ -33,6 +33,9 @@ const UNBALANCED: Rates = Rates { link: 70.0, peer: 35.0, copy: 0.11, forecast: 
 /// One live view, and the connection that brings a forecast.
 const OPERATOR_KB: f64 = 25.0;
 
+/// One client of IEEE 2030.5 that polls every 10 s, keeps its connection, and asks for no more than it needs. See `journal/addresses.md`.
+const CLIENT_KB: f64 = 210.0;
+
 /// One host's data in a month, in and out, in GB.
 #[derive(Clone, Copy, Debug)]
 pub struct Bill {
@@ -40,12 +43,14 @@ pub struct Bill {
     pub fleet_gb: f64,
     /// Forecasts and monitoring.
     pub operator_gb: f64,
+    /// With the clients of its own devices, which are known only from a register.
+    pub clients_gb: f64,
 }
 
 impl Bill {
     /// All of it.
     pub fn total_gb(self) -> f64 {
-        self.fleet_gb + self.operator_gb
+        self.fleet_gb + self.operator_gb + self.clients_gb
     }
 }
 
@@ -72,6 +77,7 @@ pub fn bills(division: &Division) -> Vec<Bill> {
         Bill {
             fleet_gb: gb_a_month(fleet_kb),
             operator_gb: gb_a_month(OPERATOR_KB + rates.forecast * runnable as f64),
+            clients_gb: gb_a_month(CLIENT_KB * division.clients_of(host) as f64),
         }
     };
     division.buses_of().iter().enumerate().map(bill).collect()
@@ -96,12 +102,18 @@ pub fn describe(division: &Division) -> Vec<String> {
             division.hosts().iter().zip(values).max_by(|a, b| a.1.total_cmp(b.1)).expect("there is a host");
         (&host.name, value)
     };
-    let totals = Vec::from_iter(bills(division).into_iter().map(Bill::total_gb));
+    let bills = bills(division);
+    let totals = Vec::from_iter(bills.iter().map(|bill| bill.total_gb()));
     let ((name, most), mean) = (worst(&totals), totals.iter().sum::<f64>() / count as f64);
     let over = totals.iter().filter(|&&gb| gb > PLAN_GB).count();
     let mut lines = vec![format!(
         "Over slow links, expect {mean:.1} GB a month for the average host, and {most:.1} for {name}. {over} of {count} are over {PLAN_GB} GB."
     )];
+    if let (name, most @ 0.01..) = worst(&Vec::from_iter(bills.iter().map(|bill| bill.clients_gb))) {
+        lines.push(format!(
+            "That counts clients of IEEE 2030.5 that poll every 10 s over the host's modem: {most:.1} GB for {name}. A longer poll_s takes less."
+        ));
+    }
     let needs = Vec::from_iter((0..count).map(|host| cores(division, host)));
     if let over @ 1.. = needs.iter().filter(|&&cores| cores > 1.0).count() {
         let (name, most) = worst(&needs);
