@@ -22,6 +22,7 @@ mod sim;
 mod solve;
 mod studies;
 mod sweep;
+mod timing;
 mod verify;
 mod watch;
 
@@ -62,6 +63,8 @@ pub enum Study {
     Verify(verify::Args),
     /// Draw the record of a run as one self-contained web page.
     Report(report::Args),
+    /// Say where the time of a record's sessions went, beside the least that they could take.
+    Timing(timing::Args),
 }
 
 #[derive(Subcommand)]
@@ -136,6 +139,7 @@ impl Command {
             Self::Study(Study::Run(args)) => run::run(&args),
             Self::Study(Study::Verify(args)) => verify::run(&args),
             Self::Study(Study::Report(args)) => report::run(&args),
+            Self::Study(Study::Timing(args)) => timing::run(&args),
             Self::Operate(Operate::Register(args)) => register::run(&args),
             Self::Operate(Operate::Provision(args)) => provision::run(&args),
             Self::Operate(Operate::Relays(args)) => relays::run(&args),

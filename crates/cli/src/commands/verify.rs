@@ -44,7 +44,7 @@ pub struct Args {
     circumstances: Circumstances,
 }
 
-/// What `verify` and `report` can be told beyond the record's own `allowances.json`.
+/// What `verify`, `report` and `timing` can be told beyond the record's own `allowances.json`.
 #[derive(clap::Args)]
 #[command(next_help_heading = "For a record that does not say how it was made, such as one from `merge`")]
 pub struct Circumstances {
@@ -88,6 +88,7 @@ impl Circumstances {
             disturbed: recorded.disturbed,
             faults: self.faults || recorded.faults,
             min_delay_s: self.min_delay_ms.map_or(recorded.min_delay_s, |ms| ms / 1000.0),
+            machine_delay_s: recorded.machine_delay_s,
             clock_error_s: self.clock_error_s.unwrap_or(recorded.clock_error_s),
             period_s: self.period_s.unwrap_or(recorded.period_s),
             withheld: self.withheld.iter().copied().map(Session).chain(recorded.withheld).collect(),

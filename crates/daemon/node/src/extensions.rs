@@ -64,6 +64,7 @@ pub trait Observer: Send {
     /// With standbys: the node has gained the lease of these buses, or lost it.
     fn lease_changed(&mut self, buses: &[BusId], is_held: bool);
 
-    /// Is called before any datagram or order that follows from the events so far leaves the process.
-    fn flush(&mut self);
+    /// Is called before any datagram or order that follows from the events so far leaves the process, with how the
+    /// `store` has fared.
+    fn flush(&mut self, store: crate::StoreCounters);
 }

@@ -24,6 +24,7 @@ pub(crate) fn allowances(
         faults: !scheduled_faults.is_empty(),
         fault_times: (!scheduled_faults.is_empty()).then_some(fault_times),
         min_delay_s: options.min_delay().as_secs_f64(),
+        machine_delay_s: options.machine_delay().map(|delay| delay.as_secs_f64()),
         period_s: options.period.as_secs_f64(),
         revert_s: Some(options.devices.timing.revert.as_secs_f64()),
         ..Allowances::default()

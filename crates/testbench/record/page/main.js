@@ -8,6 +8,7 @@ function chooseTree(tree, position) {
   showRows("table", TABLE, tree.sessions, (_, position) => chooseSession(position));
   showTakeovers(tree, chooseSession);
   showFairness(tree);
+  showTiming(tree, chooseSession);
   return chooseSession(position);
 }
 
@@ -64,6 +65,7 @@ function start() {
   showTotals();
   showTrees();
   showComparison();
+  showTimingTables();
   $("phases-note").hidden = !DATA.is_unbalanced;
   $("devices-part").hidden = DATA.devices.length === 0;
   const largest = offerTrees((tree) => chooseTree(tree, view.position));

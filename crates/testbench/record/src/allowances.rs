@@ -33,6 +33,9 @@ pub struct Allowances {
     pub disturbed: bool,
     /// The least delay of a link, which no news can have beaten.
     pub min_delay_s: f64,
+    /// In the real layout, that of a link between two machines.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub machine_delay_s: Option<f64>,
     /// How far the clocks behind the record may disagree.
     pub clock_error_s: f64,
     /// The time from one forecast to the next. It dates a forecast that reached every bus late.
@@ -248,6 +251,7 @@ impl Default for Allowances {
             strict: false,
             disturbed: false,
             min_delay_s: 0.05,
+            machine_delay_s: None,
             clock_error_s: 0.0,
             period_s: 300.0,
             first_issue_s: None,

@@ -20,6 +20,8 @@ pub struct Entry {
 pub enum What {
     /// The controller reported an event.
     Report(Event),
+    /// The controller cast so many votes in this session beside those that are reported.
+    Outvoted(Session, u32),
     /// The controller went down.
     Crash,
     /// The controller came back.

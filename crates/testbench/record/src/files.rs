@@ -1,13 +1,14 @@
 //! The files of a record, written and read a row at a time.
 
 use crate::allowances::ALLOWANCES;
+use crate::timing::USAGE;
 use crate::{
     AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, PositionRow, Record,
-    RecordedRange, Row, SetpointRow, Sink,
+    RecordedRange, Row, SetpointRow, Sink, VotesRow,
 };
 use feederwide_grid::table::{Cell, InputError, Table};
 use feederwide_grid::{Case, Network};
-use feederwide_model::{BusId, DeviceId, KW_PER_MW, Offer, Power, Session, Setpoint, Violation};
+use feederwide_model::{BusId, DeviceId, HostId, KW_PER_MW, Offer, Power, Session, Setpoint, Violation};
 use std::borrow::Cow;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::fmt;
@@ -69,7 +70,8 @@ const EXPOSED: Format<4> = ("exposed.csv", EXCEEDED.1);
 const EXCEEDED: Format<4> = ("exceeded.csv", ["session", "bus", "limit", "excess"]);
 const CHARGES: Format<5> = ("charges.csv", ["session", "device", "soc", "cost_p", "cost_pp"]);
 const POSITIONS: Format<4> = ("positions.csv", ["time_s", "session", "device", "position"]);
-pub(crate) const MACHINES: Format<2> = ("machines.csv", ["bus", "machine"]);
+const VOTES: Format<4> = ("votes.csv", ["source", "session", "votes", "most_votes"]);
+const MACHINES: Format<2> = ("machines.csv", ["bus", "machine"]);
 
 /// `events.csv` and `setpoints.csv` must have this many of their columns. The second has more only for a network with curves.
 const BASIC_COLUMNS: usize = 5;
@@ -88,7 +90,7 @@ impl Files {
     /// Starts a record of `network` in a folder, which is made if need be. An earlier record there is replaced.
     pub fn create(folder: &Path, network: &Network) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        let tables = [ASSUMED.0, CHARGES.0, EXCEEDED.0, EXPOSED.0, MACHINES.0, POSITIONS.0];
+        let tables = [ASSUMED.0, CHARGES.0, EXCEEDED.0, EXPOSED.0, MACHINES.0, POSITIONS.0, USAGE.0, VOTES.0];
         let optional = tables
             .into_iter()
             .chain([ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED, SUMMARY])
@@ -168,6 +170,9 @@ impl Sink for Files {
                 let time = OrEmpty(time_s.map(Seconds));
                 writeln!(self.optional(POSITIONS)?, "{time},{session},{device},{position}")
             }
+            Row::Votes(VotesRow { source, session, all, most }) => {
+                writeln!(self.optional(VOTES)?, "{source},{session},{all},{most}")
+            }
         }
     }
 
@@ -183,6 +188,12 @@ pub fn write_machines(folder: &Path, network: &Network, machine_of: &[usize]) ->
         writeln!(file, "{},{machine}", site.bus)?;
     }
     file.flush()
+}
+
+/// The machine that each bus was provisioned on, if the record says.
+pub(crate) fn read_homes(folder: &Path) -> Result<BTreeMap<BusId, HostId>, InputError> {
+    read_optional(folder, MACHINES, |[bus, home]| Ok((BusId(bus.integer()?), HostId(home.integer()?))))
+        .map(BTreeMap::from_iter)
 }
 
 struct OrEmpty<T>(Option<T>);
@@ -331,6 +342,7 @@ pub(crate) fn read_rows(
     }
     read_optional(folder, EXCEEDED, |cells| take(EXCEEDED.0, cells[0], Row::Exceeded(exceeded(cells)?)))?;
     read_optional(folder, EXPOSED, |cells| take(EXPOSED.0, cells[0], Row::Exposed(exceeded(cells)?)))?;
+    read_optional(folder, VOTES, |cells| take(VOTES.0, cells[0], votes(cells)?))?;
     read_optional(folder, POSITIONS, |cells| take(POSITIONS.0, cells[0], position(cells)?)).map(drop)
 }
 
@@ -393,6 +405,11 @@ fn exceeded([session, bus, limit, excess]: [Cell; 4]) -> Result<ExceededRow, Inp
         limit.text()?.parse().map_err(|_| limit.error("but must be the name of a limit, such as v_max"))?;
     let violation = Violation::new(BusId(bus.integer()?), limit, excess.non_negative()?);
     Ok(ExceededRow { session: Session(session.integer()?), violation })
+}
+
+fn votes([source, session, all, most]: [Cell; 4]) -> Result<Row, InputError> {
+    let (source, session) = (BusId(source.integer()?), Session(session.integer()?));
+    Ok(Row::Votes(VotesRow { source, session, all: all.integer()?, most: most.integer()? }))
 }
 
 fn position([time, session, device, position]: [Cell; 4]) -> Result<Row, InputError> {

@@ -1,4 +1,4 @@
-//! The record of a run, the check of every promise against it, and its [`report`] as a web page.
+//! The record of a run, the check of every promise against it, its [`timing`], and its [`report`] as a web page.
 //!
 //! ```text
 //! simulator ---------------- Entry ---> Recorder ---> Files  (events.csv, setpoints.csv) ---> verify_folder
@@ -18,6 +18,7 @@ mod recorder;
 pub mod report;
 mod rows;
 mod served;
+pub mod timing;
 mod verify;
 mod votes;
 
@@ -33,7 +34,7 @@ pub use physics::{Period, PhysicsFiles};
 pub use recorder::Recorder;
 pub use rows::{
     AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Record,
-    RecordedRange, Row, SetpointRow, Sink,
+    RecordedRange, Row, SetpointRow, Sink, VotesRow,
 };
 pub use served::{Risk, Served, ServedCounter, ServedRow, served_in};
 pub use verify::{

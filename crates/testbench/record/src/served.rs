@@ -190,6 +190,14 @@ struct Course {
     devices: Vec<Fate>,
 }
 
+impl Course {
+    fn issued_s(&self, session: Session, allowances: &Allowances) -> f64 {
+        let since_first_s = allowances.period_s * f64::from(session.0 - 1);
+        let issued_s = allowances.first_issue_s.map(|first_s| first_s + since_first_s);
+        issued_s.or(self.first_forecast_s).unwrap_or(since_first_s)
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 enum Fate {
     #[default]
@@ -276,10 +284,29 @@ impl<'a> ServedCounter<'a> {
         rows.collect()
     }
 
+    /// For the tree at this `place`: when the session was issued, its counts, and how much later each reachable device was
+    /// told. Those times are in order, and infinite for a device that never was.
+    pub(crate) fn told(
+        &self,
+        place: usize,
+        session: Session,
+        allowances: &Allowances,
+    ) -> (f64, Served, Vec<f64>) {
+        let (tree, unheard) = (&self.network.trees()[place], &Course::default());
+        let course = self.sessions.get(&(place, session)).unwrap_or(unheard);
+        let issued_s = course.issued_s(session, allowances);
+        let reachable = tree.devices.clone().filter(|&device| !self.is_hidden(device, issued_s, allowances));
+        let mut after_s =
+            Vec::from_iter(reachable.map(|device| match course.devices.get(device - tree.devices.start) {
+                Some(Fate::ToldAt(time_s)) => time_s - issued_s,
+                _ => f64::INFINITY,
+            }));
+        after_s.sort_by(f64::total_cmp);
+        (issued_s, self.row(tree, session, course, allowances).devices, after_s)
+    }
+
     fn row(&self, tree: &Tree, session: Session, course: &Course, allowances: &Allowances) -> ServedRow {
-        let since_first_s = allowances.period_s * f64::from(session.0 - 1);
-        let issued_s = allowances.first_issue_s.map(|first_s| first_s + since_first_s);
-        let issued_s = issued_s.or(course.first_forecast_s).unwrap_or(since_first_s);
+        let issued_s = course.issued_s(session, allowances);
         let (mut count, mut last_told_s) = (Served::default(), None::<f64>);
         for (nth, device) in tree.devices.clone().enumerate() {
             *match course.devices.get(nth).copied().unwrap_or_default() {

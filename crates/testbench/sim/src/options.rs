@@ -250,6 +250,11 @@ impl Options {
         }
     }
 
+    /// In the real layout, that of a link between two machines.
+    pub fn machine_delay(&self) -> Option<Duration> {
+        (self.layout == LinkLayout::Real).then(|| self.links.min_delay())
+    }
+
     /// The host of each bus. If they share none, each has its own, and a machine in a fault script is a set of those.
     pub(crate) fn host_of(&self, case: &Case) -> Result<Vec<usize>, Error> {
         let machine_of = self.machine_of(case)?;

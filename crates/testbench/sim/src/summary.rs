@@ -78,6 +78,7 @@ impl Summary {
             faults: options.faults != Faults::None,
             fault_times: Some(self.fault_times.clone()).filter(|_| options.faults != Faults::None),
             min_delay_s: options.min_delay().as_secs_f64(),
+            machine_delay_s: options.machine_delay().map(|delay| delay.as_secs_f64()),
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),
             first_issue_s: Some(0.0),

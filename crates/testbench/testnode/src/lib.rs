@@ -13,6 +13,7 @@ mod config;
 mod emulation;
 pub mod logbook;
 pub mod plant;
+mod sampler;
 
 pub use config::{BenchConfig, EmulationConfig};
 pub use emulation::LinkLoss;

@@ -4,11 +4,13 @@
 //! the process never leaves an effect without its cause. The file is not synced, and grows for as long as it is
 //! configured. Each incarnation starts on a fresh line, and readers skip a line that a crash has torn.
 
-use feederwide_controller::Event;
+use crate::sampler::Sampler;
+use feederwide_controller::{Event, EventKind};
 use feederwide_model::{BusId, DeviceId, HostId, Position, Session};
 use feederwide_node::extensions::Observer;
-use feederwide_node::{Bundle, unix_micros};
+use feederwide_node::{Bundle, StoreCounters, unix_micros};
 use feederwide_plant::Mode;
+use feederwide_record::timing::Usage;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -36,6 +38,10 @@ pub enum Happening {
     },
     /// A controller reported an event.
     Reported(BusId, Event),
+    /// These buses cast so many more votes in this session, which have been sifted out of the logbook.
+    Outvoted(Session, Vec<(BusId, u32)>),
+    /// This host's process had used so much.
+    Used(HostId, Usage),
     /// A simulated device of this bus took up a mode.
     Steered(BusId, DeviceId, Mode),
     /// A simulated stepper of this bus took a step for this session, and now stands here.
@@ -133,13 +139,26 @@ pub(crate) struct NodeLogbook {
     buses: Vec<BusId>,
     host: HostId,
     open: Option<Logbook>,
+    sampler: Sampler,
 }
 
 impl NodeLogbook {
     pub fn new(bundle: &Bundle, record_dir: &Path) -> Self {
         let buses = bundle.part.sites.iter().map(|site| site.bus).collect();
         let host = bundle.part.failover.as_ref().map(|plan| plan.host).unwrap_or_default();
-        Self { dir: bundle.resolve(record_dir), name: bundle.config.name.clone(), buses, host, open: None }
+        Self {
+            dir: bundle.resolve(record_dir),
+            name: bundle.config.name.clone(),
+            buses,
+            host,
+            open: None,
+            sampler: Sampler::default(),
+        }
+    }
+
+    fn note_usage(&mut self, usage: Option<Usage>) {
+        let host = self.host;
+        usage.into_iter().for_each(|usage| self.logbook().note(Happening::Used(host, usage)));
     }
 
     fn logbook(&mut self) -> &mut Logbook {
@@ -154,6 +173,10 @@ impl Observer for NodeLogbook {
     }
 
     fn report(&mut self, bus: BusId, event: Event) {
+        if event.kind == EventKind::Forecast {
+            let usage = self.sampler.on_forecast(event.session);
+            self.note_usage(usage);
+        }
         self.logbook().note(Happening::Reported(bus, event));
     }
 
@@ -163,7 +186,9 @@ impl Observer for NodeLogbook {
         self.logbook().note(change);
     }
 
-    fn flush(&mut self) {
+    fn flush(&mut self, store: StoreCounters) {
+        let usage = self.sampler.sample_if_due(store);
+        self.note_usage(usage);
         self.logbook().flush();
     }
 }

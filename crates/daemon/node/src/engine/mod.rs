@@ -164,7 +164,7 @@ impl Engine {
             }
         };
         if let Some(observer) = &mut self.observer {
-            observer.flush();
+            observer.flush(self.store.counters());
         }
         self.store.submit();
         is_done

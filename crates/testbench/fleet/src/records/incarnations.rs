@@ -5,7 +5,7 @@ use feederwide_controller::{Event, EventKind};
 use feederwide_model::{BusId, Session};
 use feederwide_testnode::logbook::{self, Entry, Happening};
 use flate2::read::MultiGzDecoder;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -66,16 +66,21 @@ fn split(text: impl BufRead) -> io::Result<Vec<Incarnation>> {
 /// A bus's votes after its first in a session, held until it learns the outcome. Then only the committed one
 /// matters. If it never learns, any of them may have been committed, and all are kept.
 #[derive(Default)]
-struct Votes(HashMap<(BusId, Session), Vec<NumberedVote>>);
+struct Votes {
+    held: HashMap<(BusId, Session), Vec<NumberedVote>>,
+    /// For each session: when its last was dropped, and how many of each bus's.
+    dropped: BTreeMap<Session, (u64, Vec<(BusId, u32)>)>,
+}
 
 type NumberedVote = (Option<u64>, Entry);
 
 impl Votes {
     fn sift(&mut self, entry: Entry, incarnation: &mut Incarnation) {
         if let Happening::Reported(bus, Event { kind, session, vote, .. }) = entry.what {
-            match (kind, self.0.get_mut(&(bus, session))) {
+            let before = self.held.get(&(bus, session)).map_or(0, Vec::len);
+            match (kind, self.held.get_mut(&(bus, session))) {
                 (EventKind::Converged, Some(held)) => return held.push((vote, entry)),
-                (EventKind::Converged, None) => drop(self.0.insert((bus, session), Vec::new())),
+                (EventKind::Converged, None) => drop(self.held.insert((bus, session), Vec::new())),
                 (EventKind::Release | EventKind::Apply, Some(held)) if vote.is_some() => {
                     held.retain(|(number, _)| *number == vote);
                     held.shrink_to_fit();
@@ -83,12 +88,21 @@ impl Votes {
                 (EventKind::Failed, Some(held)) => *held = Vec::new(),
                 _ => {}
             }
+            let count = before - self.held.get(&(bus, session)).map_or(0, Vec::len);
+            if count > 0 {
+                let (last_us, counts) = self.dropped.entry(session).or_default();
+                *last_us = entry.unix_us;
+                counts.push((bus, count as u32));
+            }
         }
         incarnation.entries.push(entry);
     }
 
     fn give_back(self, mut incarnation: Incarnation) -> Incarnation {
-        incarnation.entries.extend(self.0.into_values().flatten().map(|(_, entry)| entry));
+        incarnation.entries.extend(self.held.into_values().flatten().map(|(_, entry)| entry));
+        let counted =
+            |(session, (unix_us, counts))| Entry { unix_us, what: Happening::Outvoted(session, counts) };
+        incarnation.entries.extend(self.dropped.into_iter().map(counted));
         incarnation.entries.sort_by_key(|entry| entry.unix_us);
         incarnation
     }

@@ -10,6 +10,7 @@ use feederwide_controller::EventKind;
 use feederwide_grid::Case;
 use feederwide_model::Offer;
 use feederwide_plant::{Mode, Plant, PowerCut, Totals};
+use feederwide_record::timing::write_usage;
 use feederwide_record::{ChargeRow, Files, Recorder, What};
 use feederwide_testnode::logbook::{Disturbance, Entry, Happening};
 use flate2::write::GzEncoder;
@@ -91,7 +92,10 @@ impl Logbooks {
         let timed = from_first_forecast(in_order(self.incarnations));
         let (plant, written) =
             rayon::join(|| run_plant(case, self.cuts, &timed), || write_record(case, &timed, out));
-        let end_s = timed.last().map_or(0.0, |(time_s, _)| time_s + SETTLING_S);
+        let end_s = timed
+            .iter()
+            .rfind(|(_, what)| !matches!(what, Happening::Used(..)))
+            .map_or(0.0, |(time_s, _)| time_s + SETTLING_S);
         written
             .and_then(|()| plant.finish_into(out, end_s))
             .with_context(|| format!("writing {}", out.display()))
@@ -148,13 +152,28 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
             Happening::Disturbed(buses, Disturbance::Resume) => (&buses[..], What::Resume),
             Happening::LeaseGained(buses, host) => (&buses[..], What::LeaseGained(*host)),
             Happening::LeaseEnded(buses, _) => (&buses[..], What::LeaseEnded),
-            Happening::Started { .. } => continue,
+            Happening::Outvoted(session, counts) => {
+                for &(bus, votes) in counts {
+                    recorder.push(feederwide_record::Entry {
+                        time_s,
+                        bus,
+                        what: What::Outvoted(*session, votes),
+                    })?;
+                }
+                continue;
+            }
+            Happening::Started { .. } | Happening::Used(..) => continue,
         };
         for &bus in buses {
             recorder.push(feederwide_record::Entry { time_s, bus, what: what.clone() })?;
         }
     }
-    recorder.finish().map(drop)
+    recorder.finish()?;
+    let samples = timed.iter().filter_map(|(time_s, what)| match *what {
+        Happening::Used(host, usage) => Some((*time_s, host, usage)),
+        _ => None,
+    });
+    write_usage(out, samples)
 }
 
 /// The conditions of a session begin when its first forecast arrives anywhere.

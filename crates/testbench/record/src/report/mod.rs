@@ -20,15 +20,16 @@ mod takeovers;
 
 pub use cues::{Control, Cue, DeviceEnd, Replay, Stage};
 
-use crate::files::{MACHINES, as_issued, read_charges, read_optional};
+use crate::files::{as_issued, read_charges, read_homes, read_optional};
 use crate::physics::Physics;
+use crate::timing::{self, Table, TimingRow, timing_in};
 use crate::verify::{History, as_posed, judge_folder};
 use crate::{Allowances, COMPARISON, EXCURSIONS, Served, SessionRow, Verdict, VerifyError};
 use fairness::Sharing;
 use feederwide_grid::progress::{JobCounter, Progress};
 use feederwide_grid::table::Cell;
 use feederwide_grid::{Case, InputError, Tree};
-use feederwide_model::{BusId, DeviceKind, HostId, Session, tolerance};
+use feederwide_model::{BusId, DeviceKind, Session, tolerance};
 use feederwide_page::{BusData, Page};
 use frame::{Frame, TreeTotals};
 use rayon::prelude::*;
@@ -48,6 +49,7 @@ const PAGE: Page = Page {
         include_str!("../../page/verdict.js"),
         include_str!("../../page/map.js"),
         include_str!("../../page/depth.js"),
+        include_str!("../../page/timing.js"),
         include_str!("../../page/main.js"),
     ],
 };
@@ -136,6 +138,7 @@ fn render(
     let devices = network.devices().iter().map(|(bus, device)| (device.id.to_string(), *bus, device.kind));
     let all = trees(case, drawn, shown, &verdict, &frames, read_excursions(folder)?);
     let (trees, other_trees) = all.into_iter().partition(|tree| tree.shape.is_some());
+    let timing = &timing_in(case, folder, allowances)?;
     let data = Data {
         title,
         deadline_s: tolerance::DEADLINE.as_secs_f64(),
@@ -146,6 +149,9 @@ fn render(
         buses: BusData::all_of(drawn),
         devices: devices.collect(),
         takeovers,
+        timing,
+        timing_sources: timing.iter().map(|row| row.source.to_string()).collect(),
+        timing_tables: timing::tables(timing),
         trees,
         other_trees,
         sharing,
@@ -250,12 +256,6 @@ fn read_comparison(folder: &Path) -> Result<Vec<(String, Vec<f64>)>, InputError>
     })
 }
 
-/// The machine that each bus was provisioned on, if the record says.
-fn read_homes(folder: &Path) -> Result<BTreeMap<BusId, HostId>, InputError> {
-    read_optional(folder, MACHINES, |[bus, home]| Ok((BusId(bus.integer()?), HostId(home.integer()?))))
-        .map(BTreeMap::from_iter)
-}
-
 /// All that the page's scripts are given.
 #[derive(Serialize)]
 struct Data<'a> {
@@ -269,6 +269,10 @@ struct Data<'a> {
     /// Each with its number as text, and the index of its bus.
     devices: Vec<(String, usize, DeviceKind)>,
     takeovers: Vec<takeovers::Takeover>,
+    timing: &'a [TimingRow],
+    /// Their sources as text, since a script cannot hold every number.
+    timing_sources: Vec<String>,
+    timing_tables: Vec<Table>,
     /// Those that are drawn. All the indices of buses and devices count only these.
     trees: Vec<TreeData<'a>>,
     other_trees: Vec<TreeData<'a>>,

@@ -212,7 +212,7 @@ impl<'a> Timeline<'a> {
                 history.sessions.entry(session).or_default().exposed.insert(violation);
             }
             Row::Position(row) => self.add_position(row)?,
-            Row::Charge(_) => {}
+            Row::Charge(_) | Row::Votes(_) => {}
         }
         Ok(())
     }

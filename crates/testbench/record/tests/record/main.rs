@@ -4,6 +4,7 @@ mod left_out;
 mod promises;
 mod recording;
 mod script;
+mod timing;
 
 use feederwide_model::{BusId, HostId};
 use feederwide_record::{Allowances, FaultTimes, Hit, Outage, Shard};
