@@ -649,17 +649,9 @@ impl Failover {
                         seat.member.outbids(process?, self.peers[place].claim_to(seat.home())?)?,
                     ))
                 })
-                .chain(
-                    shared()
-                        .flat_map(|seat| seat.remarks_for(to, &self.peers, now))
-                        .flat_map(Remark::entries),
-                )
-                .chain(
-                    (self.condition() == Condition::Drained)
-                        .then(|| Remark::Drained.entries())
-                        .into_iter()
-                        .flatten(),
-                )
+                .collect(),
+            remarks: (shared().flat_map(|seat| seat.remarks_for(to, &self.peers, now)))
+                .chain((self.condition() == Condition::Drained).then_some(Remark::Drained))
                 .collect(),
             silent_timings_s: (self.peers.iter().filter(|peer| !peer.is_heard(now)))
                 .map(|peer| (peer.host, peer.state.device_timing_s))

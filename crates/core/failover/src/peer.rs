@@ -172,7 +172,7 @@ impl Peer {
 
     /// Those of its newest message.
     pub fn remarks(&self) -> impl Iterator<Item = Remark> {
-        self.newest.iter().flat_map(|newest| Remark::all_in(&newest.news.outbid))
+        self.newest.iter().flat_map(|newest| newest.news.all_remarks())
     }
 
     /// Whether it waits to leave a shard's devices: it still keeps them up, or may be drained.
@@ -414,7 +414,7 @@ impl Peer {
             is_echo_proved: self.heard_at.is_some(),
             request: if needs_key { self.secrecy.request() } else { None },
             reply: self.secrecy.reply,
-            news,
+            news: news.in_version(version),
             acks: std::mem::take(&mut self.acks),
             batch: u32::MAX,
             copies: Vec::new(),

@@ -158,7 +158,7 @@ impl Seat {
             self.copy_all_to(from.host, RECENT, now);
         }
         if arrival != Arrival::Stale {
-            Remark::all_in(&message.news.outbid).for_each(|remark| self.hear_remark(from.host, remark));
+            message.news.all_remarks().for_each(|remark| self.hear_remark(from.host, remark));
         }
         // A majority that has restarted with clocks that are behind can choose too low an epoch, or the same again. The lease
         // would then have no spare, and this standby could never say that it has left the devices.

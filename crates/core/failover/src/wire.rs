@@ -1,12 +1,15 @@
 //! The datagram between two hosts, as set out in `docs/develop/wire-format.md`.
 
+mod version_6;
+
 use crate::beat::Beat;
 use crate::lease::{Claim, Grant, RefillNews, Stage};
+use crate::remark::{Legacy, Remark};
 use crate::replication::{Entry, Fragment, Run};
 use feederwide_link::{
     FRAMING, Key, KeyReply, KeyRequest, Layout, LinkKeys, Reader, TAG_BYTES, WireVersions, Writer, layout,
 };
-use feederwide_model::{Epoch, HostId, Instant, UnixTime};
+use feederwide_model::{DeviceId, Epoch, HostId, Instant, UnixTime};
 use std::collections::BTreeMap;
 
 /// The first byte, which tells these datagrams from those of links on the same socket.
@@ -28,7 +31,18 @@ layout! {
 
     struct Message { speaks, stamp, echo, is_echo_proved, news, acks, batch, request, reply, copies } unsent { version };
 
-    struct LeaseNews { state, wall, claims, grants, kept, marking, unclaimable, stuck, outbid, silent_timings_s };
+    struct LeaseNews {
+        state, wall, claims, grants, kept, marking, unclaimable, stuck, outbid, silent_timings_s, remarks since 7,
+    };
+
+    enum Remark {
+        0 Legacy(shard, legacy), 1 Unclaimed { shard, count, committed_ms }, 2 UnclaimedDevice(shard, device),
+        3 ToRelease(shard, device), 4 Records(shard), 5 Holder(shard, holder), 6 Drained,
+    };
+
+    struct Legacy { epoch, revision, session };
+
+    plain DeviceId;
 
     struct HostState { is_ready, has_working_disk, device_timing_s, holdover_s, revisions };
 
@@ -86,11 +100,12 @@ pub(crate) struct LeaseNews {
     pub unclaimable: Vec<HostId>,
     /// Those whose copies the sender cannot follow until their stream begins anew.
     pub stuck: Vec<HostId>,
-    /// Those whose claims by the receiver it will never grant, with the epoch that it knows of. Then any
-    /// [remarks](crate::remark).
+    /// Those whose claims by the receiver it will never grant, with the epoch that it knows of.
     pub outbid: Vec<(HostId, Epoch)>,
     /// The device timings of hosts that have fallen silent, if they are longer than the receiver's. It may have lost its disk.
     pub silent_timings_s: Vec<(HostId, [u16; 2])>,
+    /// Read them with [`all_remarks`](Self::all_remarks).
+    pub remarks: Vec<Remark>,
 }
 
 /// What a host says of itself.
