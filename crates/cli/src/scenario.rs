@@ -1,7 +1,7 @@
 //! The arguments that `sim` and `run` share.
 
 use crate::exit::bad_input;
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::Method;
 use feederwide_grid::Case;
@@ -24,8 +24,8 @@ pub struct Scenario {
     // For its gain and when to give it, see `Options::layout` of the simulator, and journal/measuring-a-region.md.
     #[arg(long, value_name = "NAME", default_value_t)]
     layout: LinkLayout,
-    /// The controllers' solver: curvature or plain.
-    #[arg(long, value_name = "NAME", default_value_t)]
+    /// The controllers' solver, of which there is one.
+    #[arg(long, hide = true, value_name = "NAME", default_value_t)]
     solver: Method,
     #[command(flatten)]
     policy: PolicyFlags,
@@ -91,7 +91,7 @@ impl Scenario {
             failover: self.failover,
             ..Options::default()
         };
-        Ok((read_case(&self.case, self.solver)?, options))
+        Ok((read(&self.case)?, options))
     }
 }
 
@@ -113,18 +113,6 @@ pub fn unsupplied_note(case: &Case) -> Option<String> {
     Some(format!(
         "note: open switches leave {count} buses without supply, such as bus {first}. They are left out."
     ))
-}
-
-/// Reads a case that the controllers are to solve with this `solver`.
-pub fn read_case(folder: &Path, solver: Method) -> Result<Case> {
-    let case = read(folder)?;
-    if solver == Method::Plain && case.network().is_unbalanced() {
-        return Err(bad_input(anyhow!(
-            "{} is unbalanced, and `--solver plain` is only for balanced cases",
-            folder.display()
-        )));
-    }
-    Ok(case)
 }
 
 pub fn period(text: &str) -> Result<Duration, &'static str> {

@@ -4,7 +4,7 @@ use crate::exit::{Exit, bad_input};
 use crate::fleet_access::MEMORY_DIR;
 use crate::folders;
 use crate::hosts::HostList;
-use crate::scenario::{PolicyFlags, read_case};
+use crate::scenario::{PolicyFlags, read};
 use crate::standing_orders::check_renumbering;
 use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_channel::{LinkLayout, Profile};
@@ -95,15 +95,15 @@ pub struct Args {
     /// The folder for that broker's settings, certificate and access list. It must be new or empty.
     #[arg(long, value_name = "DIR", default_value = "broker", requires = "broker")]
     broker_out: PathBuf,
-    /// The controllers' solver: curvature or plain.
-    #[arg(long, value_name = "NAME", default_value_t)]
+    /// The controllers' solver, of which there is one.
+    #[arg(long, hide = true, value_name = "NAME", default_value_t)]
     solver: Method,
     #[command(flatten)]
     policy: PolicyFlags,
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let case = read_case(&args.case, args.solver)?;
+    let case = read(&args.case)?;
     let replaced = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER));
     let division =
         Division::keeping_cut(&case, args.hosts.read().map_err(bad_input)?, replaced).map_err(bad_input)?;

@@ -167,13 +167,22 @@ layout! {
 
     struct Settings { method, policy };
 
-    enum Method { 0 Plain, 1 Curvature };
-
     enum Policy { 0 Strict, 1 SafeButUnproved, 2 BestEffort };
 
     struct SessionHeader { session, energy_price, loss_price, issued, edition, jump_factor since 7 };
 
     struct Report { reading, sample, has_leapt };
+}
+
+/// A host of release 0.4.0 may name 0, which is textbook ADMM. It then finds the mismatch itself.
+impl Layout<Lanes> for Method {
+    fn put(&self, out: &mut Writer) {
+        out.put(&1_u8);
+    }
+
+    fn take(input: &mut Reader) -> Option<Self> {
+        (input.take::<u8>()? <= 1).then_some(Self::Curvature)
+    }
 }
 
 // The lanes of the iterate and of the overloads. The solver's own messages follow the first, and fill the scenarios' lane.

@@ -40,8 +40,6 @@ const BEST_EFFORT_WEIGHT: f64 = 0.4;
 /// What a bus remembers of its `N` prices, as premiums over the energy price, and its devices' anchors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Damping<const N: usize = 2> {
-    /// `plain` has its fixed penalties instead, and does not watch its prices.
-    enabled: bool,
     last_premium: SVector<f64, N>,
     mean_premium: SVector<f64, N>,
     price_deviation: f64,
@@ -50,9 +48,8 @@ pub struct Damping<const N: usize = 2> {
 }
 
 impl<const N: usize> Damping<N> {
-    pub fn new(enabled: bool, site: &Site) -> Self {
+    pub fn new(site: &Site) -> Self {
         Self {
-            enabled,
             last_premium: SVector::zeros(),
             mean_premium: SVector::zeros(),
             price_deviation: 0.0,
@@ -126,9 +123,6 @@ impl<const N: usize> Damping<N> {
     }
 
     fn observe_prices(&mut self, premium: &SVector<f64, N>, scale: PriceScale, elapsed_s: f64) -> bool {
-        if !self.enabled {
-            return false;
-        }
         let large = scale.typical.max(self.mean_premium.norm());
         let swing = (premium - self.mean_premium).cap_magnitude(large);
         let forgotten = share(elapsed_s, DEVIATION_MEMORY_S);

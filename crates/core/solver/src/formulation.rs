@@ -1,7 +1,7 @@
 //! The types that hold either formulation. A site's `wiring` decides which.
 
 use crate::line_end::{LineEnd, LineMessage};
-use crate::{Method, balanced, unbalanced};
+use crate::{balanced, unbalanced};
 use feederwide_model::{Declaration, Device, PhaseEstimate, Port, Site};
 use serde::{Deserialize, Serialize};
 
@@ -32,8 +32,8 @@ macro_rules! of_any_kind {
 pub(crate) use of_any_kind;
 
 impl Iterate {
-    pub fn new(method: Method, site: &Site) -> Self {
-        let Some(wiring) = &site.wiring else { return Self::Balanced(balanced::Iterate::new(method, site)) };
+    pub fn new(site: &Site) -> Self {
+        let Some(wiring) = &site.wiring else { return Self::Balanced(balanced::Iterate::new(site)) };
         let at_parent = wiring.branch.as_ref().map_or(0, |branch| branch.parent_phases.count());
         match wiring.phases.count().max(at_parent) {
             1 => Self::OnePhase(Box::new(unbalanced::Iterate::new(site))),
@@ -44,7 +44,7 @@ impl Iterate {
 
     /// Whether it has the phases and the lines of `site`.
     pub fn fits(&self, site: &Site) -> bool {
-        match (self, &Self::new(Method::default(), site)) {
+        match (self, &Self::new(site)) {
             (Self::Balanced(own), Self::Balanced(cold)) => LineEnd::are_alike(&own.ends, &cold.ends),
             (Self::OnePhase(own), Self::OnePhase(cold)) => own.has_shape_of(cold),
             (Self::TwoPhases(own), Self::TwoPhases(cold)) => own.has_shape_of(cold),

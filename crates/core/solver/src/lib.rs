@@ -6,11 +6,8 @@
 //! sent. There are no rounds: a bus steps whenever it has news, and the newest message wins.
 //!
 //! The offset of a response holds the multipliers, and its slope is the penalty. Fixed points are the optima
-//! whatever the slopes are, so the slopes decide only the speed:
-//!
-//! - [`Method::Plain`] fixes them and averages the offsets, which is ADMM;
-//! - [`Method::Curvature`] uses the true ones, which solves a quadratic problem in one crossing of the tree,
-//!   and lets `damping` widen them while prices oscillate.
+//! whatever the slopes are, so the slopes decide only the speed. Fixed ones would give ADMM. These are the true ones, which
+//! solve a quadratic problem in one crossing of the tree, and `damping` widens them while prices oscillate.
 //!
 //! `balanced` and `unbalanced` hold the two formulations: their coordinates, circuits, subproblems and messages. All else
 //! is shared. Every constant is a pure number, applied to a `scale` that the buses sum up among themselves.

@@ -1,4 +1,4 @@
-//! The choice of penalty.
+//! The choice of penalty, which bundles, stores and the wire name.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,18 +9,16 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "lowercase")]
 #[strum(serialize_all = "lowercase", parse_err_ty = UnknownMethod, parse_err_fn = unknown)]
 pub enum Method {
-    /// Classic ADMM: a scalar penalty on each copy. It is kept as the baseline.
-    // Gains only a baseline to compare with. Off since it applied 0 of 3 noon sessions of the reference case, where the
-    // default applied 3. Choose it only to repeat that comparison. See journal/baseline.md.
-    Plain,
-    /// A matrix penalty that says how everything behind the sender would respond.
+    /// A matrix penalty that says how everything behind the sender would respond. A bundle that names textbook ADMM,
+    /// which missed every deadline (journal/baseline.md), gets this too.
     #[default]
+    #[serde(alias = "plain")]
     Curvature,
 }
 
 /// A name that is not a [`Method`].
 #[derive(Debug, thiserror::Error)]
-#[error("unknown solver `{0}`: expected `plain` or `curvature`")]
+#[error("unknown solver `{0}`: only `curvature` is left")]
 pub struct UnknownMethod(String);
 
 fn unknown(name: &str) -> UnknownMethod {

@@ -71,7 +71,6 @@ class Plan:
         yield row("six hours on `uniform`", self.runs("uniform", some_hours, 4, 80, sim="--links uniform"), {"share": 90})
         yield row("six hours on `radio`", self.runs("radio", some_hours, 4, 45, sim="--links radio"))
         yield row("the price moves by a factor of 10 or 60", self.runs("shock", [7, 11, 13, 18], 5, 70, change=cases.shock), {"share": 99})
-        yield row("noon with textbook ADMM, `--solver plain`", self.runs("plain", [12], 3, 1500, sim="--solver plain"))
 
     def faults(self):
         def row(label, script, hours, sessions, share):

@@ -5,7 +5,9 @@
 //! otherwise treated as absent.
 
 mod layout;
+mod shape;
 mod slot;
+mod solver;
 mod standby;
 pub mod tagged;
 

@@ -1,7 +1,7 @@
 //! What must be the same throughout a tree.
 
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
-use feederwide_controller::{Cause, DeviceCondition, EventKind, ForecastError, ForecastKind, Method};
+use feederwide_controller::{Cause, DeviceCondition, EventKind, ForecastError, ForecastKind};
 use feederwide_model::{Edition, Forecast, Policy, Resolution, Session};
 
 /// Runs session 2 to its deadline, and checks that every bus keeps its setpoints and says why.
@@ -69,17 +69,17 @@ fn two_versions_of_a_forecast_are_told_apart_by_their_times_of_issue() {
 }
 
 #[test]
-fn a_bus_with_another_solver_is_named_even_before_the_next_session() {
+fn a_bus_with_another_policy_is_named_even_before_the_next_session() {
     let mut feeder = Feeder::after(1);
-    feeder.buses[5].config.method = Method::Plain;
+    feeder.buses[5].config.policy = Policy::SafeButUnproved;
     feeder.restart(5);
     feeder.run(1.0);
     assert_eq!(
         feeder.status(4).reason.unwrap(),
-        "bus 5 has another solver than its neighbour (found by bus 4)"
+        "bus 5 has another policy than its neighbour (found by bus 4)"
     );
     feeder.offer(2, 0..BUSES);
-    assert_fails(&mut feeder, Cause::DifferentSettings, "has another solver");
+    assert_fails(&mut feeder, Cause::DifferentSettings, "has another policy");
 }
 
 #[test]

@@ -5,14 +5,12 @@
 
 mod line;
 mod message;
-mod plain;
 mod reprice;
 mod subproblem;
 mod vote;
 
 pub use message::Message;
 
-use crate::Method;
 use crate::damping::Damping;
 use crate::declare::declare;
 use crate::device::{self, DeviceProblem};
@@ -25,7 +23,7 @@ use crate::session::Task;
 use crate::spread::OperatingPoint;
 use crate::toll::{Toll, TollState};
 use feederwide_model::{
-    Complex, Declaration, Estimate, Forecast, Kink, Leg, Limit, Line, Phasors, Port, Power, Site,
+    Complex, Declaration, Estimate, Forecast, Kink, Leg, Limit, Line, Phasors, Power, Site,
 };
 use line::Losses;
 use nalgebra::Vector2;
@@ -55,7 +53,6 @@ const COLD_WIDENING_SHARE: f64 = 0.2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Iterate {
-    method: Method,
     pub ends: Vec<LineEnd>,
     pub point: Point,
     pub setpoints: Vec<Power>,
@@ -107,17 +104,16 @@ struct Solved {
 
 impl Iterate {
     /// A cold iterate.
-    pub fn new(method: Method, site: &Site) -> Self {
+    pub fn new(site: &Site) -> Self {
         let neighbour =
             |port| if Some(port) == site.parent_port() { Neighbour::Parent } else { Neighbour::Child };
         Self {
-            method,
             ends: (0..site.neighbours.len()).map(|port| LineEnd::new(neighbour(port), ())).collect(),
             point: Point::flat(Triple::z()),
             setpoints: vec![Power::default(); site.devices.len()],
             limits: Limits::default(),
             toll: TollState::default(),
-            damping: Damping::new(method == Method::Curvature, site),
+            damping: Damping::new(site),
             scales: Scales::default(),
             exposure: Declaration::default(),
             outlay: Outlay::default(),
@@ -150,7 +146,7 @@ impl Iterate {
         self.reply_to_children(&step, &solved);
         self.residual = ((self.point.demand - before.demand).xy().norm() / self.scales.subtree.size())
             .max((self.point.supply.z - before.supply.z).abs() / 2.0);
-        let budget_share = if self.has_margin(task) { MARGIN_BUDGET } else { 0.0 };
+        let budget_share = if task.is_deep { MARGIN_BUDGET } else { 0.0 };
         for (setpoint, problem) in self.setpoints.iter_mut().zip(&step.devices) {
             *setpoint = problem.setpoint(&self.point.supply.xy());
         }
@@ -164,10 +160,6 @@ impl Iterate {
         self.exposure = self.limits.exposure(task, &self.scales, &Leg::BALANCED, self.point.magnitudes());
         self.declared = self.declaration(task, &self.point);
         is_moving
-    }
-
-    fn has_margin(&self, task: Task) -> bool {
-        task.is_deep && self.method == Method::Curvature
     }
 
     pub fn infeasible_reports(&self) -> usize {
@@ -205,11 +197,7 @@ impl Iterate {
     }
 
     fn penalties(&self, task: Task, line: &Line) -> LimitPenalties {
-        let (gain, widening) = match self.method {
-            Method::Plain => (plain::LIMIT_GAIN, 0.0),
-            Method::Curvature if task.is_deep => (DEEP_GAIN, DEEP_WIDENING),
-            Method::Curvature => (1.0, 0.0),
-        };
+        let (gain, widening) = if task.is_deep { (DEEP_GAIN, DEEP_WIDENING) } else { (1.0, 0.0) };
         let unrest = self.damping.oscillation().max(COLD_WIDENING_SHARE * task.cold_widening);
         // The subproblem limits `rating + v (l - rating²) / (2 rating)`.
         let (rating, v) = (line.i_max_pu.unwrap_or(0.0).max(1e-9), self.point.supply.z.clamp(0.25, 2.0));
@@ -285,7 +273,8 @@ impl Iterate {
             side: self.scales.for_parent(self.ends[0].side()),
             size: problem.size,
         };
-        self.set_outgoing(step.site, 0, reply, self.infeasible_reports());
+        let infeasible_reports = self.infeasible_reports();
+        self.ends[0].set_outgoing(reply, step.site, infeasible_reports);
         Solved {
             demand: expansion.demand,
             supply: expansion.supply,
@@ -302,36 +291,20 @@ impl Iterate {
             let child = end.response();
             let others = solved.demand - child;
             let mut side = self.scales.for_child(end.side());
-            if self.method == Method::Curvature {
-                side.price_attenuation =
-                    1.0 - (closed_loop(solved.supply.slope * others.slope) * solved.by_energy_price).x;
-            }
+            side.price_attenuation =
+                1.0 - (closed_loop(solved.supply.slope * others.slope) * solved.by_energy_price).x;
             let reply = Reply {
                 content: solved.supply.loaded_with(&others) - energy_price(step.forecast),
                 input: child.at(&self.point.supply),
                 side,
                 size: end.child_size(&self.scales),
             };
-            self.set_outgoing(step.site, port, reply, infeasible_reports);
+            self.ends[port].set_outgoing(reply, step.site, infeasible_reports);
         }
-    }
-
-    fn set_outgoing(
-        &mut self,
-        site: &Site,
-        port: Port,
-        mut reply: Reply<Response, 3>,
-        infeasible_reports: usize,
-    ) {
-        if self.method == Method::Plain {
-            reply.content = plain::with_fixed_penalty(&self.ends[port], &reply, self.scales.prices.typical);
-        }
-        self.ends[port].set_outgoing(reply, site, infeasible_reports);
     }
 
     fn update_multipliers(&mut self, task: Task, step: &Step, solved: &Solved) -> bool {
         let Some(penalties) = &solved.penalties else { return false };
-        let rate = if self.method == Method::Plain { plain::update_rate(self.residual) } else { 1.0 };
         let Point { demand, supply, current, voltage_multiplier, .. } = self.point;
         let allowance = self.scales.gap_allowance(self.damping.oscillation());
         // The voltage limits of a subtree share its allowance, each by its part of `m`, the sum of their multipliers.
@@ -344,7 +317,7 @@ impl Iterate {
             [supply.z, wastefulness(task, &self.scales, Power { p: premium.x, q: premium.y })],
             [current, self.point.magnitudes().1],
             [part * allowance, allowance],
-            rate * step.elapsed_s,
+            step.elapsed_s,
         )
     }
 

@@ -87,7 +87,7 @@ impl Iterate {
             if point.is_sane() { point } else { self.point }
         };
         let primal = solve(for_setpoints);
-        let dual = if self.has_margin(task) { solve(for_multipliers) } else { self.point };
+        let dual = if task.is_deep { solve(for_multipliers) } else { self.point };
 
         let setpoints = devices.iter().map(|device| device.setpoint(&primal.supply.xy())).collect();
         let supply = dual.supply.xy().push(primal.supply.z);

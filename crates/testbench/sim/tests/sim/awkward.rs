@@ -1,7 +1,6 @@
 //! Problems on which earlier versions of the solver swung for ever or stuck, and sessions that cannot commit.
 
 use crate::{changed, checked, endings, sunny, verdicts};
-use feederwide_controller::Method;
 use feederwide_family::{Member, Quirk};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
@@ -88,26 +87,19 @@ fn a_session_in_which_losses_pay_fails_and_does_not_spoil_the_next() {
     }
 }
 
-#[test]
-fn the_plain_solver_commits_a_shallow_network() {
-    let options = Options { method: Method::Plain, ..Options::default() };
-    assert_eq!(endings(&sunny(100, 10, 3), &options)[1..], [Applied; 2]);
-}
-
 /// These are the dearest sessions to simulate, since they iterate until the next forecast.
 #[test]
 fn a_session_that_cannot_converge_ends_and_slows_down_at_its_deadline() {
     let overloaded =
         changed(sunny(12, 4, 1), [1], |first| (0..12).for_each(|bus| first.scale_load(bus, 50.0)));
-    for (case, method) in [(overloaded.clone(), Method::Plain), (overloaded.unbalanced(1), Method::Curvature)]
-    {
+    for (case, kind) in [(overloaded.clone(), "balanced"), (overloaded.unbalanced(1), "unbalanced")] {
         let solves = |period_s| {
-            let options = Options { method, period: Duration::from_secs(period_s), ..Options::default() };
+            let options = Options { period: Duration::from_secs(period_s), ..Options::default() };
             let summary = crate::unchecked(&case, &options).1;
             assert_eq!(verdicts(&summary.sessions), [Failed]);
             summary.work_by_session[0].solves
         };
         let (first_70_s, all_300_s) = (solves(70), solves(300));
-        assert!(all_300_s < 3 * first_70_s, "{method:?}: {first_70_s} and {all_300_s}");
+        assert!(all_300_s < 3 * first_70_s, "{kind}: {first_70_s} and {all_300_s}");
     }
 }
