@@ -12,7 +12,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-const ARCHIVES: [&str; 3] = ["store-4", "store-5", "store-6"];
+const ARCHIVES: [&str; 4] = ["store-4", "store-5", "store-6", "store-6-0.4.0"];
 const RECORDED_AT: [&str; 3] = ["127.74.0.1:7400", "127.74.0.2:7400", "127.74.0.3:7400"];
 
 /// As much of a commit's record as shows its setpoints.
