@@ -188,8 +188,9 @@ fn nothing_is_lost_without_standbys() {
     upgrade_and_roll_back("--links lan");
 }
 
-/// After 35 s the release assumes a silent device, and commits no vote that keeps room for it.
-fn half_upgraded_after_a_late_session() -> Fleet {
+/// Release 0.4.0 assumes a silent device after 35 s, unless each host of its tree says that it proves the ranges.
+#[test]
+fn a_half_upgraded_fleet_applies_a_late_session_without_assuming_its_silent_device() {
     let fleet = Fleet::of_the_release("--links lan");
     let [first, second, upgraded] = &fleet.hosts[..] else { unreachable!() };
     fleet.replace(upgraded, 1, Host::start);
@@ -207,19 +208,6 @@ fn half_upgraded_after_a_late_session() -> Fleet {
         assert!(all.iter().all(|bus| bus["phase"] != "failed"), "{all:?}");
         all.iter().all(|bus| bus["applied"]["session"] == 2)
     });
-    fleet
-}
-
-#[test]
-fn a_late_session_with_a_silent_device_is_applied_by_a_half_upgraded_fleet() {
-    let fleet = half_upgraded_after_a_late_session();
-    assert!(buses(&fleet.hosts).iter().all(|bus| bus["applied"]["session"] == 2));
-}
-
-#[test]
-#[should_panic(expected = "the policy is strict")]
-fn known_issue_a_half_upgraded_fleet_assumes_that_device() {
-    let fleet = half_upgraded_after_a_late_session();
     let assumes =
         |bus: &serde_json::Value| bus["applied"]["assumed"].as_array().is_some_and(|own| !own.is_empty());
     assert!(!buses(&fleet.hosts).iter().any(assumes), "the policy is strict");

@@ -21,9 +21,6 @@ const ACTIVE: u16 = 1;
 const SESSION: u16 = 2;
 const FALLBACK: u16 = 3;
 
-/// Releases before 0.3.0 give a session's curve this response time, with a slope to match. It is renewed as it is found.
-const FORMER_RESPONSE_S: f64 = 10.0;
-
 /// How often a device is asked whether it has adopted a curve.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -174,8 +171,7 @@ impl VoltVar {
             is_in_force: is_enabled && !is_at_fallback,
             is_set_up: is_enabled
                 && reverts
-                && (device.holds(&self.settings(ACTIVE, CURVE_RESPONSE_S)).await?
-                    || device.holds(&self.settings(ACTIVE, FORMER_RESPONSE_S)).await?),
+                && device.holds(&self.settings(ACTIVE, CURVE_RESPONSE_S)).await?,
         };
         Ok((found, is_enabled && reverts && is_at_fallback))
     }

@@ -208,7 +208,7 @@ impl OrderReport {
         self.kept.iter().find(|order| order.is_lost)
     }
 
-    /// The numbers of the orders that are in force at the node. Release 0.3.0 tells only those of its devices.
+    /// The numbers of the orders that are in force at the node, or at one of its devices.
     pub fn in_force(&self) -> BTreeSet<u64> {
         let kept = self.kept.iter().filter(|order| !order.is_expired).map(|order| order.number);
         kept.chain(self.devices.iter().flat_map(|device| device.orders.iter().copied())).collect()

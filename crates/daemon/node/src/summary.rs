@@ -24,7 +24,7 @@ pub struct Summary {
     pub notes: Vec<Note>,
     /// The powers and voltages of those that have any, rounded.
     pub figures: Vec<(BusId, Powers)>,
-    /// How each device stands, in words. A node of release 0.3.0 does not say.
+    /// How each device stands, in words.
     pub devices: Vec<(DeviceId, String)>,
 }
 

@@ -96,8 +96,7 @@ impl Audit {
         let foreign = kept.filter(|it| !it.is_expired && is_meant(&it.number) && !known.contains(&it.number));
         let mut parts = Vec::from_iter(foreign);
         parts.dedup();
-        // Release 0.3.0 gives no layout, and tells only of the orders that bear on its devices.
-        for (host, report) in standing.reports().filter(|(_, report)| report.layout.is_some()) {
+        for (host, report) in standing.reports() {
             let in_force = report.in_force();
             for part in parts.iter().filter(|part| !in_force.contains(&part.number)) {
                 let order = Order {

@@ -29,7 +29,7 @@ fn cap(number: u64, is_lifted: bool) -> Order {
     Order { number, kw: Some(0.0), devices: Some([DeviceId(0)].into()), is_lifted, ..Order::default() }
 }
 
-/// Of host 0, as release 0.3.0 gives it.
+/// Of host 0, whose device alone shows them.
 fn showing(orders: Vec<u64>) -> OrderReport {
     let (device, bus, compliance) = (DeviceId(0), BusId(0), Compliance::Complied);
     let shown = DeviceCompliance {
