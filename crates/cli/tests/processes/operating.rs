@@ -2,7 +2,7 @@
 
 use crate::host::run_session;
 use crate::support::{Bench, Running, assert_says, wait_until};
-use feederwide_controller::FRAMING;
+use feederwide_controller::{FRAMING, WireVersions};
 use feederwide_node::STORE_VERSION;
 use serde_json::Value;
 use std::io::{Read, Write};
@@ -176,8 +176,12 @@ fn both_programs_and_the_status_name_the_same_commit_and_formats() {
     let status = host.status();
     let (commit, wire, store) =
         (status["commit"].as_str().unwrap(), &status["wire_version"], &status["store_version"]);
+    let oldest = WireVersions::OWN.oldest;
     for command in ["--version", "feederwided --version"] {
-        assert_says(&bench.succeed(command), &format!("(commit {commit}, wire {wire}, store {store},"));
+        assert_says(
+            &bench.succeed(command),
+            &format!("(commit {commit}, wire {oldest} to {wire}, store {store},"),
+        );
     }
 }
 

@@ -196,8 +196,7 @@ fn a_half_upgraded_fleet_applies_a_late_session_without_assuming_its_silent_devi
     fleet.replace(upgraded, 1, Host::start);
     fleet.inverters.set_mood(0, "gone");
     let give = |host: &Host| {
-        let forecast = host.forecast(2).replacen('{', r#"{"edition":"00000000000000aa","#, 1);
-        let (status, answer) = host.post("", "application/json", &forecast);
+        let (status, answer) = host.post("", "application/json", &host.forecast(2));
         assert_eq!(status, 200, "{answer}");
     };
     [first, upgraded].into_iter().for_each(give);
