@@ -556,3 +556,13 @@ def test_it_opens_on_the_tree_that_failed_and_names_it(command, visit, tmp_path)
     device = cells(page, "devices")[0]
     page.locator("#device-search").fill(f"Device {device[0]}")
     assert cells(page, "devices") == [device]
+
+
+def test_the_tables_of_where_the_time_went_are_those_of_the_command(run, command, visit):
+    printed = command("timing", run / "case", run / "record")
+    page = visit(run / "record", 1)
+    page.locator("#timing-tables summary").click()
+    rows = [row for nth in range(2) for row in cells(page, f"timing-table-{nth}")]
+    assert rows[0][1] == "3 of 4" and len(rows) == 6
+    assert all(f"| {' | '.join(row)} |" in printed for row in rows)
+    expect(page.locator("#timing-key")).to_contain_text("committed vote")

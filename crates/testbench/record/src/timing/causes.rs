@@ -108,7 +108,7 @@ impl Inquest<'_> {
     }
 
     fn time_s(&self, bus: usize, phase: Phase) -> Option<f64> {
-        self.course.time_s(bus - self.tree.buses.start, phase)
+        self.course.time_s(bus - self.tree.buses.start, phase, self.issued_s)
     }
 
     /// A device that is out of reach throughout is no fault of this session.

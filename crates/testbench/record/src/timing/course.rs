@@ -3,6 +3,7 @@
 use crate::{EventRow, Kind, Row, VotesRow};
 use feederwide_grid::Network;
 use feederwide_model::Session;
+use feederwide_model::tolerance::DEADLINE;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy)]
@@ -36,9 +37,12 @@ pub(super) struct Course {
 }
 
 impl Course {
-    pub fn time_s(&self, nth_bus: usize, phase: Phase) -> Option<f64> {
-        let after_s = self.after_s.get(nth_bus)?[phase as usize];
-        (!after_s.is_nan()).then_some(self.origin_s + f64::from(after_s))
+    /// If that was by the deadline, or within twice the time that the decision took.
+    pub fn time_s(&self, nth_bus: usize, phase: Phase, issued_s: f64) -> Option<f64> {
+        let time_s = self.origin_s + f64::from(self.after_s.get(nth_bus)?[phase as usize]);
+        let most_s =
+            DEADLINE.as_secs_f64().max(self.decided_s.map_or(0.0, |time_s| 2.0 * (time_s - issued_s)));
+        (time_s - issued_s <= most_s).then_some(time_s)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Where the time of a record's sessions went: a row for each tree and session, and [`tables`] that sum those up.
 //!
-//! A host has finished a phase when the last of its home buses has. Buses that never do, as at a dark site, count for nothing.
+//! A host has finished a phase when the last of its home buses has. One that comes only after the deadline, as at
+//! a dark site, counts for nothing, unless the decision itself was late.
 //! Where the record names no machines, each bus counts as one.
 
 mod causes;
@@ -36,6 +37,7 @@ pub struct TimingRow {
     pub buses: usize,
     pub hosts: usize,
     pub session: Session,
+    pub absent_hosts: Option<usize>,
     pub slow_hops: usize,
     pub limit_s: f64,
     pub decided_s: Option<f64>,
@@ -145,6 +147,8 @@ impl Facts<'_> {
             buses: tree.buses.len(),
             hosts: finishes.len(),
             session,
+            absent_hosts: decided_s
+                .map(|_| finishes.values().filter(|own| own[Phase::Apply as usize].is_none()).count()),
             slow_hops,
             limit_s: slow_hops as f64 * delay_s,
             decided_s,
@@ -194,7 +198,7 @@ impl Facts<'_> {
         for (nth, bus) in tree.buses.clone().enumerate() {
             let own = finishes.entry(self.host_of[bus]).or_default();
             for (finish, phase) in own.iter_mut().zip(Phase::ALL) {
-                let after_s = course.time_s(nth, phase).map(|time_s| time_s - issued_s);
+                let after_s = course.time_s(nth, phase, issued_s).map(|time_s| time_s - issued_s);
                 *finish = finish.iter().copied().chain(after_s).reduce(f64::max);
             }
         }

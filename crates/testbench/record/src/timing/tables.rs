@@ -82,6 +82,7 @@ fn trees(rows: &[TimingRow]) -> Table {
                 whole(&own, |row| row.most_votes.map(f64::from), 100)
             ),
             whole(commits, |row| Some(row.marks as f64), 50),
+            whole(commits, |row| Some(row.absent_hosts? as f64), 100),
         ]
     };
     let head = [
@@ -94,6 +95,7 @@ fn trees(rows: &[TimingRow]) -> Table {
         "that median, in limits",
         "a bus's votes: mean; most",
         "marks",
+        "absent hosts: most",
     ];
     let note = "The limit is the least delay of a slow link, times the most such links on one path through the tree: every setpoint \
         depends on every forecast, so news must cross it once. Times are of commits, and *told* is of their reachable devices.";
@@ -136,7 +138,9 @@ fn phases(commits: &[&TimingRow]) -> Table {
         "the last",
         "the last, at the p99",
     ];
-    Table::new(head, phases.map(line).into_iter().filter(|_| !commits.is_empty()), "")
+    let note =
+        "A bus counts if it got so far by the deadline, or within twice the time that the decision took.";
+    Table::new(head, phases.map(line).into_iter().filter(|_| !commits.is_empty()), note)
 }
 
 fn waits(commits: &[&TimingRow]) -> Table {

@@ -54,6 +54,12 @@ fn each_phase_has_the_times_of_the_script() {
 }
 
 #[test]
+fn a_bus_that_applies_long_after_the_deadline_is_no_tail() {
+    let row = timing(&Allowances::default(), delay(EventKind::Apply, 100.0), |_| {}).remove(1);
+    assert_eq!((row.apply_last_s, row.absent_hosts), (Some(12.0), Some(0)));
+}
+
+#[test]
 fn only_links_with_a_delay_count_for_the_limit() {
     let diameter = Script::new().case.network().trees()[0].diameter;
     let row = |machine_delay_s| {
