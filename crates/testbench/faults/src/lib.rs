@@ -31,4 +31,4 @@ mod script;
 pub use effect::{Change, Delivery, Direction, DiskDamage, Effect};
 pub use outages::AreaOutage;
 pub use schedule::{Layout, ScheduledFault, write_lists};
-pub use script::{Fault, Flapping, Script, ScriptError, Trigger, Who};
+pub use script::{Fault, Flapping, LeadIn, Script, ScriptError, Trigger, Who};

@@ -28,7 +28,7 @@ pub enum AreaOutage {
 }
 
 impl Script {
-    /// The outages of an ordinary time. Those that began before the run are there from its lead-in on.
+    /// The outages of an ordinary time. Those that began before the run are there from the hosts' first start on.
     pub fn outages(layout: &Layout, seed: u64) -> Self {
         let mut draw = Draw { layout, random: Pcg64Mcg::seed_from_u64(seed.rotate_left(24)) };
         let offline = draw.devices(layout.sites, OFFLINE_DEVICE_SHARE);
@@ -47,7 +47,7 @@ impl Script {
                 faults.push(draw.fault(Who::Devices(vec![device]), Effect::Unreachable {}, span_s));
             }
         }
-        Self { faults, lead_in_s: Some(MEDIAN_S) }
+        Self { faults, lead_in_s: Some(MEDIAN_S), from_boot: true }
     }
 
     /// Adds an outage in the tree that has these `buses`. It begins in the first quarter of the run.

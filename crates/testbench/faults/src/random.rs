@@ -1,6 +1,7 @@
 //! Scripts drawn from a seed.
 
 use crate::Trigger::{Apply, Converged, Decide, Release, Start};
+use crate::script::SHORTEST_BOOT_S;
 use crate::{Change, Delivery, Direction, DiskDamage, Effect, Fault, Flapping, Layout, Script, Trigger, Who};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Session, Site};
@@ -46,6 +47,9 @@ const CHANGE_SHARE: f64 = 0.4;
 /// The share of the faults of sites that are power cuts.
 const POWER_CUT_SHARE: f64 = 0.15;
 
+/// With standbys, the share of the scripts for sites in which one is dark from the hosts' first start.
+const DARK_START_SHARE: f64 = 0.3;
+
 /// A bus that has lost or gained a device may apply nothing for this long.
 const CHANGE_SETTLES_S: f64 = 60.0;
 
@@ -61,7 +65,7 @@ impl Script {
             draw.in_each_session(layout.sessions.saturating_sub(CALM_SESSIONS), 0..=1, Draw::change_network);
         }
         faults.append(&mut draw.faults);
-        Self { faults, lead_in_s: None }
+        Self { faults, ..Self::default() }
     }
 
     /// Draws faults of sites and of whole regions, and in half of the scripts those of [`random`](Self::random) too.
@@ -75,7 +79,9 @@ impl Script {
         });
         draw.in_each_session(faulty, 0..=1, Draw::darken);
         draw.in_each_session(faulty, 0..=1, Draw::lose_devices);
-        Self { faults: draw.faults, lead_in_s: None }
+        let from_boot = faulty > 0 && layout.has_standbys && draw.random.random_bool(DARK_START_SHARE);
+        let lead_in_s = from_boot.then(|| draw.start_dark(faulty));
+        Self { faults: draw.faults, lead_in_s, from_boot }
     }
 
     /// Draws faults of every other kind. They have all ended before the last two sessions begin.
@@ -115,7 +121,7 @@ impl Script {
         if layout.has_witnesses && draw.random.random_bool(SECOND_COPY_SHARE) {
             draw.in_each_session(faulty, 0..=1, Draw::replace_host);
         }
-        Self { faults: draw.faults, lead_in_s: None }
+        Self { faults: draw.faults, ..Self::default() }
     }
 }
 
@@ -237,6 +243,22 @@ impl Draw<'_> {
             cycle_s - flaps.map_or(0.0, |flaps| flaps.gap_s),
         );
         self.faults.push(Fault { flaps, ..Fault::once(session, who, effect, after_s, for_s) });
+    }
+
+    /// Has a site, and perhaps some devices elsewhere, dark until some moment of the `faulty` sessions. Returns the lead-in.
+    fn start_dark(&mut self, faulty: u32) -> f64 {
+        let left_s = 0.99 * self.layout.period.as_secs_f64() * f64::from(faulty);
+        let site = Who::Machine(self.pick(self.layout.machines));
+        let mut hits =
+            vec![(site, self.pick(&[Effect::SiteCutOff {}, Effect::SiteDead { disk: DiskDamage::Intact }]))];
+        if self.random.random_bool(0.5) {
+            hits.push((Who::Share(self.log_uniform(0.01, 0.5)), Effect::Unreachable {}));
+        }
+        for (who, effect) in hits {
+            let for_s = self.random.random_range(0.0..left_s);
+            self.faults.push(Fault::once(Session(1), who, effect, 0.0, for_s));
+        }
+        self.log_uniform(SHORTEST_BOOT_S, 600.0)
     }
 
     /// Puts some devices out of reach: at any time, or just as their bus votes, releases or applies.

@@ -35,6 +35,7 @@ pub struct ScriptedFleet<'a> {
     division: Division<'a>,
     options: Options,
     scheduled_faults: Vec<ScheduledFault>,
+    lead_in_s: f64,
 }
 
 impl<'a> ScriptedFleet<'a> {
@@ -50,12 +51,12 @@ impl<'a> ScriptedFleet<'a> {
                  site_dead with a sound disk, each at a set time"
             );
         }
-        Ok(Self { division, options, scheduled_faults })
+        Ok(Self { division, options, scheduled_faults, lead_in_s: script.lead_in_s.unwrap_or_default() })
     }
 
     /// What the machines carry out. That is all but the cuts, which are to be made in the real network.
     pub fn outages(&self) -> Vec<Outage> {
-        let lead_in_s = self.options.lead_in().unwrap_or_default().as_secs_f64();
+        let lead_in_s = self.lead_in_s;
         let mut spans_s = BTreeMap::<Loss, Vec<Range<f64>>>::new();
         for fault in &self.scheduled_faults {
             let Some(loss) = self.loss_by(fault) else { continue };

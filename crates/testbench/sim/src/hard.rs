@@ -85,7 +85,7 @@ impl Hardship {
             }
         }
         let lead_in_s = (self != Self::UnseenInverters).then_some(40.0);
-        options.faults = Faults::Scripted(Script { lead_in_s, faults });
+        options.faults = Faults::Scripted(Script { lead_in_s, faults, ..Script::default() });
         (case, options)
     }
 

@@ -5,7 +5,7 @@ use crate::{Error, Meters, Spell, changes};
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::{Action, Method, Slot};
 use feederwide_failover::Group;
-use feederwide_faults::{Effect, Layout, ScheduledFault, Script, ScriptError, write_lists};
+use feederwide_faults::{Effect, Layout, LeadIn, ScheduledFault, Script, ScriptError, write_lists};
 use feederwide_grid::Case;
 use feederwide_model::{DeviceTiming, Forecast, Policy, Resolution, Site};
 use feederwide_plant::{PowerCut, Sky};
@@ -122,7 +122,7 @@ pub enum Faults {
     /// They are these.
     Scripted(Script),
     /// They have been drawn already, and may have a lead-in.
-    Scheduled(Vec<ScheduledFault>, Option<Duration>),
+    Scheduled(Vec<ScheduledFault>, Option<LeadIn>),
 }
 
 impl Faults {
@@ -284,15 +284,13 @@ impl Options {
         })
     }
 
-    /// How long before the first forecast its script's first faults begin, if they do.
-    pub fn lead_in(&self) -> Option<Duration> {
-        match &self.faults {
-            Faults::Scripted(script) => {
-                script.lead_in_s.map(Duration::from_secs_f64).filter(|span| span.as_micros() > 0)
-            }
+    /// That of its faults in a run on `case`, if they have one.
+    pub fn lead_in(&self, case: &Case) -> Result<Option<LeadIn>, Error> {
+        Ok(match &self.faults {
+            Faults::Scripted(script) => script.lead_in(),
             &Faults::Scheduled(_, lead_in) => lead_in,
-            _ => None,
-        }
+            _ => self.script(case)?.lead_in(),
+        })
     }
 
     /// What `look` makes of the layout of a run on `case`.

@@ -4,7 +4,7 @@
 //! groups among just those. A machine with buses in two parts is in both fleets, and has its faults in both.
 
 use crate::{Error, Faults, HostCost, Options, Summary, Traffic, Work};
-use feederwide_faults::{Effect, ScheduledFault};
+use feederwide_faults::{Effect, LeadIn, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_model::HostId;
 use feederwide_provision::Host;
@@ -21,6 +21,7 @@ pub(crate) struct Parts<'a> {
     options: &'a Options,
     machine_of: Vec<usize>,
     faults: Vec<ScheduledFault>,
+    lead_in: Option<LeadIn>,
     /// The trees of each part.
     trees: Vec<Range<usize>>,
 }
@@ -65,7 +66,7 @@ impl<'a> Parts<'a> {
             }
         }
         trees.push(first..all.len());
-        Ok(Self { case, options, machine_of, faults, trees })
+        Ok(Self { case, options, machine_of, faults, lead_in: options.lead_in(case)?, trees })
     }
 
     /// Each is made when it is asked for.
@@ -107,8 +108,7 @@ impl<'a> Parts<'a> {
             Some(ScheduledFault { bus, ..*fault })
         };
         if options.faults != Faults::None {
-            options.faults =
-                Faults::Scheduled(self.faults.iter().filter_map(own).collect(), options.lead_in());
+            options.faults = Faults::Scheduled(self.faults.iter().filter_map(own).collect(), self.lead_in);
         }
         let seed = options.seed.wrapping_add((trees.start as u64) << 32);
         Part {

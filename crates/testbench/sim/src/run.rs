@@ -9,6 +9,7 @@ use crate::meters::Erratic;
 use crate::view::{self, Viewer};
 use crate::{Error, HostCost, Options, Traffic, Work, orders, placement};
 use feederwide_controller::{EventKind, Phase};
+use feederwide_faults::LeadIn;
 use feederwide_grid::Case;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, METER_INTERVAL, Session};
@@ -66,12 +67,15 @@ impl<'a> Run<'a> {
                 machine.start_clients(queue);
             }
         });
-        while !is_ready(&mut engine, case) && engine.now() - Instant::default() < LONGEST_WAIT {
+        let early_faults = options.lead_in(case)?;
+        let awaits_fleet = early_faults.is_none_or(|lead_in| !lead_in.is_from_boot);
+        while awaits_fleet && !is_ready(&mut engine, case) && engine.now() - Instant::default() < LONGEST_WAIT
+        {
             let until = engine.now() + LONGEST_STRETCH;
             view::run_until(&mut engine, until, viewer);
         }
         let mut lead_in = Vec::new();
-        if let Some(span) = options.lead_in() {
+        if let Some(LeadIn { span, .. }) = early_faults {
             engine.visit(|machine, queue| machine.lead_in(span, queue));
             let until = engine.now() + span;
             lead_in = view::run_until(&mut engine, until, viewer);

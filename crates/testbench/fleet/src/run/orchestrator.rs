@@ -10,7 +10,7 @@ use crate::fitting::RECORD_DIR;
 use crate::gateway::{self, Gateway};
 use crate::{Plants, fit_for_bench};
 use anyhow::{Result, ensure};
-use feederwide_faults::{Effect, ScheduledFault};
+use feederwide_faults::{Effect, LeadIn, ScheduledFault};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{HostId, Session};
 use feederwide_node::{Submission, unix_micros};
@@ -45,7 +45,7 @@ pub(super) struct Orchestrator<'a> {
     /// One for each node, and then the plant's.
     tails: Vec<Tail>,
     steps: StepQueue,
-    lead_in: Option<Duration>,
+    lead_in: Option<LeadIn>,
     tracker: ProgressTracker<'a>,
     meters: Meters<'a>,
     deliveries: JoinSet<Result<()>>,
@@ -75,7 +75,7 @@ impl<'a> Orchestrator<'a> {
             gateway,
             tails: logbooks.chain([logbook::path(dir, "plant")]).map(Tail::new).collect(),
             steps: StepQueue::new(case.sessions(), period, &run.scheduled_faults),
-            lead_in: run.options.lead_in(),
+            lead_in: run.options.lead_in(case)?,
             tracker: ProgressTracker::new(case.network()),
             meters: Meters::new(case, Logbook::open(dir, "meters", Vec::new())?),
             deliveries: JoinSet::new(),
@@ -88,16 +88,17 @@ impl<'a> Orchestrator<'a> {
     /// The summary lacks what only the record can tell.
     pub async fn orchestrate(mut self) -> Result<Summary> {
         let began = Instant::now();
-        for node in 0..self.node_count() {
-            self.nodes.start(node)?;
-            // Lets Ctrl-C be noticed while thousands start.
-            yield_now().await;
+        if self.lead_in.is_some_and(|lead_in| lead_in.is_from_boot) {
+            self.begin_lead_in()?;
+            self.start_nodes().await?;
+        } else {
+            self.start_nodes().await?;
+            self.await_centres().await?;
+            let ready_s = began.elapsed().as_secs_f64();
+            (self.say)(&format!("{} nodes are ready after {ready_s:.1} s", self.node_count()));
         }
-        self.await_centres().await?;
-        let ready_s = began.elapsed().as_secs_f64();
-        (self.say)(&format!("{} nodes are ready after {ready_s:.1} s", self.node_count()));
-        if let Some(span) = self.lead_in {
-            self.steps.take_leading().into_iter().try_for_each(|step| self.carry_out(step))?;
+        if let Some(LeadIn { span, .. }) = self.lead_in {
+            self.begin_lead_in()?;
             sleep(span).await;
         }
         self.take_due_steps().await?;
@@ -109,6 +110,22 @@ impl<'a> Orchestrator<'a> {
             usage,
             elapsed,
         })
+    }
+
+    async fn start_nodes(&mut self) -> Result<()> {
+        for node in 0..self.node_count() {
+            if self.nodes.is_running(node) {
+                self.nodes.start(node)?;
+            }
+            // Lets Ctrl-C be noticed while thousands start.
+            yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Begins those of its faults that have not begun.
+    fn begin_lead_in(&mut self) -> Result<()> {
+        self.steps.take_leading().into_iter().try_for_each(|step| self.carry_out(step))
     }
 
     fn node_count(&self) -> usize {

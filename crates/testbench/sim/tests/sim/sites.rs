@@ -1,5 +1,6 @@
 //! Faults that take a machine away together with its devices.
 
+use crate::{on_machines, passed, script};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::progress::UNWATCHED;
@@ -101,4 +102,17 @@ fn a_device_that_is_lost_in_the_lead_in_is_left_out_of_the_first_session_and_ret
     let trial = trial(&case(), &options).unwrap();
     assert_eq!(trial.findings, []);
     assert_eq!(Vec::from_iter(trial.summary.sessions.iter().map(|session| session.left_out)), [1, 1, 0, 0]);
+}
+
+/// The record has a change of hands only if the home has ever run its buses.
+#[test]
+fn a_site_that_is_dark_from_the_boot_never_starts_its_controllers() {
+    let recipe = Recipe { buses: 30, depth: 6, sessions: 1, start_hour: 8.0, ..Recipe::default() };
+    let case = generate(&recipe).unwrap();
+    let has_run_at_home = |keys: &str| {
+        let fault = script("who = { machine = 3 }; session = 1", "'site_cut_off'");
+        let trial = passed(&case, &on_machines(7, &format!("lead_in_s = 40\n{keys}\n{fault}")));
+        trial.record.events.iter().any(|row| row.kind == Kind::Crash)
+    };
+    assert_eq!(["", "from_boot = true"].map(has_run_at_home), [true, false]);
 }
