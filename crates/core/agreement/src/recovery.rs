@@ -238,6 +238,11 @@ impl Watermark {
         }
     }
 
+    /// The newest session in which a former incarnation's vote may count.
+    pub fn voted(self) -> SessionId {
+        self.voted
+    }
+
     /// Notes that the age of `session` is known, so that it began after some bus's boot.
     pub fn anchor(&mut self, session: SessionId) {
         self.unknown_up_to.get_or_insert(SessionId(session.0.saturating_sub(1)));

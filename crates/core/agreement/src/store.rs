@@ -42,10 +42,10 @@ pub struct CommitRecord<S, V, O> {
     pub tree: Option<Fingerprint>,
     /// This bus's vote in that commit, if it knows which and still has it.
     pub chosen: Option<Vote<S, V>>,
-    /// Until the bus has released for that commit: all the earlier orders that its devices can still be following, if it knew.
+    /// All the earlier orders that its devices can still be following, if it knew. A release for that commit leaves none.
     pub earlier: Option<Vec<V>>,
-    /// Whether that commit is the first of a tree that [seemed new](crate::Agreement::orders_of_new_tree).
-    pub is_first: bool,
+    /// If it did not, those that it [presumed](crate::Agreement::presumably_holds).
+    pub presumed: Option<Vec<V>>,
     /// The newest session that this bus and its neighbours have made way for. It is saved before the devices get it.
     pub applied: SessionId,
     /// The [revision](crate::Boot::revision) of its site at the time.
@@ -69,7 +69,7 @@ impl<S, V, O> Default for CommitRecord<S, V, O> {
             tree: None,
             chosen: None,
             earlier: None,
-            is_first: false,
+            presumed: None,
             applied: SessionId(0),
             revision: 0,
             failure: None,

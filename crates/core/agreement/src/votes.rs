@@ -50,6 +50,8 @@ pub struct Vote<S, V> {
     pub used: Vec<(BusId, VoteRef)>,
     /// The next bus inward, which is the only other neighbour. The centre has none.
     pub inward: Option<BusId>,
+    /// The last commit before this session, if the bus was sure that none could come between. It is 0 in a tree that seemed new.
+    pub follows: Option<SessionId>,
     /// What the devices are to do if it is committed.
     pub setpoints: V,
     /// Whether it is the centre's vote, and so a decision to commit.
@@ -288,7 +290,8 @@ impl<S: Clone, V> Votes<S, V> {
         let slot = self.next_slot(session);
         assert!((1..SLOTS).contains(&slot), "a vote has a slot, and it is not that of the commit record");
         let is_decision = summary.is_none();
-        Vote { session, tree, footing: self.footing, id, slot, used, inward, setpoints, is_decision, summary }
+        let (footing, follows) = (self.footing, None);
+        Vote { session, tree, footing, id, slot, used, inward, follows, setpoints, is_decision, summary }
     }
 
     pub fn add(&mut self, vote: Vote<S, V>) {

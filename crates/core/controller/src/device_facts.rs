@@ -22,6 +22,8 @@ pub struct DeviceFacts {
     pub lingering: Option<Lingering>,
     /// Whether it may keep that for longer than its neighbours can wait.
     pub outlasts_wait: bool,
+    /// Whether it would even if no former host were renewing that, since its timer is long, dead or missing.
+    pub has_long_timer: bool,
     /// Whether an order hands it back to its owner. That removes its cap, and waits for no session.
     pub is_handed_back: bool,
     /// Whether that has been read back, so that it keeps no curve that a node has given it.
@@ -56,6 +58,7 @@ impl From<DeviceCondition> for DeviceFacts {
             rests_idle: false,
             lingering: None,
             outlasts_wait: false,
+            has_long_timer: false,
             is_handed_back: false,
             is_cleared: false,
         }

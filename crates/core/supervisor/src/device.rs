@@ -504,6 +504,7 @@ impl DeviceVisits {
         let lingering = self.may_hold.filter(|_| self.is_failing && !self.lapse.has_lapsed(now, terms));
         let lingering = lingering.map(|may_hold| self.with_any_bridge(may_hold, turn));
         let outlasts_wait = lingering.is_some() && self.lapse.may_linger(now, terms);
+        self.reporter.has_long_timer = outlasts_wait && self.lapse.has_long_timer(terms);
         self.reporter.set_prospects(lingering, outlasts_wait, self.restrained.bars_setpoints(), turn.out);
         self.reporter.record.learnt = self.ability.learnt;
         if self.device.has_timer() {

@@ -149,6 +149,14 @@ impl Lapse {
         terms.former_until.is_some() && !self.lapses_by(now + LONGEST_WAIT, terms)
     }
 
+    /// Whether it may do so even if nobody renews that setpoint.
+    pub fn has_long_timer(&self, terms: Terms) -> bool {
+        let timing = self.longest(terms);
+        !self.has_timer
+            || self.faults != TimerFaults::default()
+            || timing.write_delay + timing.longest_hold() + UNNOTICED_JUMP > LONGEST_WAIT
+    }
+
     /// Whether it may still have what was last written at that time, or by a former holder of the lease, and is not renewed.
     pub fn may_have_unrenewed(&self, written_at: Instant, now: Instant, terms: Terms) -> bool {
         let landed_by = written_at + self.timing.write_delay;

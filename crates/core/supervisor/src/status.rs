@@ -114,6 +114,8 @@ pub(crate) struct Reporter {
     /// What the controller was last told, unless it has asked again since.
     pub told: Option<DeviceFacts>,
     pub record: DeviceRecord,
+    /// The controller is told of a change with the answer to its next probe.
+    pub has_long_timer: bool,
     lingering: Option<Lingering>,
     outlasts_wait: bool,
     is_handed_back: bool,
@@ -129,6 +131,7 @@ impl Reporter {
             status: DeviceStatus { device, ..DeviceStatus::default() },
             told: None,
             record: DeviceRecord::default(),
+            has_long_timer: false,
             lingering: None,
             outlasts_wait: false,
             is_handed_back: false,
@@ -157,6 +160,7 @@ impl Reporter {
             rests_idle: self.record.rests_idle && seen.is_none(),
             lingering: self.lingering,
             outlasts_wait: self.outlasts_wait,
+            has_long_timer: self.has_long_timer,
             is_handed_back: self.is_handed_back,
             is_cleared: self.record.is_handed_back,
         }

@@ -95,7 +95,7 @@ impl<P: Payload> Agreement<P> {
             Receipt::Released(Some(commit)) => {
                 self.switch.on_released(commit.session);
                 if self.outcomes.committed() == commit.session {
-                    self.commit_record.earlier = None;
+                    (self.commit_record.earlier, self.commit_record.presumed) = (Some(Vec::new()), None);
                 }
                 self.open_sessions.close(commit.session);
                 let chosen = self.applicable_vote().filter(|vote| vote.session == commit.session);
@@ -188,7 +188,7 @@ impl<P: Payload> Agreement<P> {
         let inward = towards.map(|port| self.peers[port].bus);
         let vote =
             self.votes.draft(now, self.session, self.membership.view, (used, inward), setpoints, summary);
-        self.save(Record::Vote(vote), out);
+        self.save(Record::Vote(Vote { follows: self.last_commit_for_sure(), ..vote }), out);
     }
 
     /// At the centre: when to stop waiting for the cost to be proved.

@@ -5,6 +5,7 @@ mod buffers;
 mod catch_up;
 mod changeover;
 mod hear;
+mod holdings;
 mod invariants;
 mod legacy;
 mod namesakes;

@@ -285,8 +285,8 @@ impl Bus {
 
     fn review_outlook(&mut self, scenario: &Scenario) {
         let bit = |session| 1 << meant(session).0;
-        let covered = match self.agreement.may_hold() {
-            Some(plans) => plans.fold(0, |mask, plan| mask | bit(plan.session)),
+        let covered = match self.agreement.may_hold().or(self.agreement.presumably_holds()) {
+            Some(plans) => plans.iter().fold(0, |mask, plan| mask | bit(plan.session)),
             None if scenario.bug != Some(Bug::TrustedOrders) => u8::MAX,
             None => bit(self.agreement.committed()),
         };

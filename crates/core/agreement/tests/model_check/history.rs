@@ -14,6 +14,8 @@ pub enum Promise {
     Certified,
     /// 1: a commit that knows of a lingering device allows for its setpoint, and counts on no orders beside it.
     Buffered,
+    /// No commit allows for just any setpoint in a lingering device, unless a disk or a copy was lost.
+    Narrow,
     /// 1: a session has one commit at most.
     DecidedOnce,
     /// 2: adjacent buses never apply different sessions.

@@ -113,6 +113,15 @@ keeps_every_promise! {
     dark_site_with_an_old_copy: CHAIN_OF_3 {
         history: 1, dark: 0b100, flaps: 1, restarts: 1, lossy_disks: true, takeovers: true, broadcast: true
     };
+    dark_site_that_dies_with_its_vote_on_the_way: CHAIN_OF_3 {
+        history: 1, dark: 0b100, flaps: 1, restarts: 1, takeovers: true, broadcast: true, is_narrow: true
+    };
+    dark_site_before_the_first_commit: CHAIN_OF_3 {
+        dark: 0b100, flaps: 1, restarts: 1, takeovers: true, broadcast: true, is_narrow: true
+    };
+    dark_site_before_the_first_commit_with_any_disk: PAIR {
+        sessions: 2, dark: 0b10, flaps: 1, restarts: 1, lossy_disks: true, broadcast: true
+    };
     change_of_devices_in_a_session: REFITTED_CHAIN { history: 1, deadline: true };
     change_of_devices_after_its_forecast: REFITTED_CHAIN { history: 1, changed_in: 2, deadline: true };
     change_of_devices_between_overlapping_sessions: REFITTED_PAIR { history: 1, sessions: 2, changed_in: 3, deadline: true };
@@ -143,6 +152,12 @@ keeps_every_promise! {
     };
     deep_dark_site_at_the_deadline: PAIR {
         history: 1, dark: 0b01, flaps: 2, restarts: 1, lossy_disks: true, takeovers: true, deadline: true
+    };
+    deep_dark_site_with_old_copies_in_two_sessions: PAIR {
+        history: 1, sessions: 2, dark: 0b10, flaps: 1, restarts: 1, lossy_disks: true, takeovers: true, broadcast: true
+    };
+    deep_dark_site_before_the_first_commit_and_two_lost_disks: PAIR {
+        dark: 0b10, flaps: 1, restarts: 2, lossy_disks: true, takeovers: true, broadcast: true
     };
     deep_dark_site_that_flaps: PAIR { history: 1, sessions: 2, dark: 0b10, flaps: 3, restarts: 1, broadcast: true };
     deep_namesakes_in_a_chain: CHAIN_OF_3 { namesakes: true, sessions: 2, deadline: true };

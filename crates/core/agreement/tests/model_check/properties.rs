@@ -40,6 +40,7 @@ pub fn broken_promise(scenario: &Scenario, world: &World) -> Option<Promise> {
     (world.history.broken)
         .or_else(|| (!is_aligned(scenario, world, true)).then_some(Promise::Aligned))
         .or_else(|| (!is_buffered(scenario, world)).then_some(Promise::Buffered))
+        .or_else(|| (scenario.is_narrow && !is_narrow(world)).then_some(Promise::Narrow))
         .or_else(|| (!statuses_are_true(world)).then_some(Promise::NothingStale))
         .or_else(|| broken_by_namesakes(world).filter(|_| scenario.namesakes))
         .or_else(|| (!is_answered(world)).then_some(Promise::Answered))
@@ -76,6 +77,13 @@ fn is_buffered(scenario: &Scenario, world: &World) -> bool {
             is_covered(bus) && neighbours.all(|other| plan.stances[other] != Stance::Active)
         })
     })
+}
+
+/// A tree that has not committed the client's first session may never have heard of it, and then cannot tell that it is new.
+fn is_narrow(world: &World) -> bool {
+    let plans = Vec::from_iter(world.history.stories().filter_map(|(_, story)| story.plan()));
+    plans.iter().all(|plan| plan.session != SessionId(1))
+        || plans.iter().all(|plan| !plan.covered.contains(&u8::MAX))
 }
 
 /// If no forecast comes, the wait ends with a release wherever a line needs one.
@@ -164,6 +172,9 @@ fn broken_in_the_dark(scenario: &Scenario, mut world: World, fresh: SessionId) -
         |bus| scenario.changed().neighbours(bus).chain([bus]).any(|near| scenario.dark & 1 << near != 0);
     if !is_buffered(scenario, &world) {
         return Some(Promise::Buffered);
+    }
+    if scenario.is_narrow && !is_narrow(&world) {
+        return Some(Promise::Narrow);
     }
     let has_served_the_rest = waiting(&world).into_iter().all(is_buffer);
     world.take(scenario, Step::Flap);

@@ -60,6 +60,8 @@ pub struct Scenario {
     pub dark: u8,
     /// How often, in all, those devices are lost or found again.
     pub flaps: u8,
+    /// Whether a bus must always be able to tell which setpoints those devices can hold.
+    pub is_narrow: bool,
     /// A bus that may doubt without a vote once it has been rewired. That is a known issue, which would end the search.
     pub doubter: Option<usize>,
     pub bug: Option<Bug>,

@@ -52,10 +52,9 @@ impl Devices {
         let may_linger = self.states.iter().any(|state| state.lingered.is_some() || state.held.is_some());
         let before = (self.stance(), self.awaits_orders);
         self.awaits_orders = may_linger && !agreement.is_caught_up();
-        let has_other_ranges = may_linger && !self.awaits_orders && {
-            let orders = agreement.may_hold().map(Vec::from_iter);
-            self.note_orders(orders.as_deref(), agreement.orders_of_new_tree().map(Vec::from_iter).as_deref())
-        };
+        let has_other_ranges = may_linger
+            && !self.awaits_orders
+            && self.note_orders(agreement.may_hold().as_deref(), agreement.presumably_holds().as_deref());
         agreement.set_lingering(self.is_lingering());
         self.is_buffer = agreement.is_buffer();
         self.steppers.iter_mut().for_each(|stepper| stepper.is_held = self.is_buffer);
@@ -67,12 +66,14 @@ impl Devices {
         self.states.iter_mut().for_each(|state| state.lingered = state.lingering);
     }
 
-    /// Takes all the `orders` that the devices can still be following, if those are known, and likewise those `of_new_tree`.
+    /// Takes all the `orders` that the devices can still be following, if those are known, and likewise those `presumed`.
     /// Returns whether that changes the problem.
-    fn note_orders(&mut self, orders: Option<&[&Plan]>, of_new_tree: Option<&[&Plan]>) -> bool {
+    fn note_orders(&mut self, orders: Option<&[&Plan]>, presumed: Option<&[&Plan]>) -> bool {
+        self.knows_orders = orders.is_some();
         let mut is_news = false;
         for (place, state) in self.states.iter_mut().enumerate() {
-            let orders = orders.or(of_new_tree.filter(|_| !state.outlasts_wait));
+            // A long timer may run from before the fleet was provisioned anew.
+            let orders = orders.or(presumed.filter(|_| !state.has_long_timer));
             let held = state.lingered.and_then(|lingering| match (lingering, orders) {
                 (Lingering::Ordered | Lingering::OrderedOrBridged, Some(orders)) => {
                     Held::of(orders.iter().filter_map(|plan| *plan.setpoints.get(place)?))
@@ -85,7 +86,7 @@ impl Devices {
     }
 
     fn is_lingering(&self) -> bool {
-        self.states.iter().any(|state| state.held.is_some() && state.outlasts_wait)
+        self.states.iter().any(|state| state.outlasts_wait && (state.held.is_some() || !self.knows_orders))
     }
 
     pub(super) fn stance(&self) -> Stance {

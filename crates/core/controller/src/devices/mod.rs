@@ -75,6 +75,8 @@ pub(crate) struct Devices {
     is_buffer: bool,
     /// Whether a device cannot be released, and the bus has yet to learn what it was last told.
     awaits_orders: bool,
+    /// Whether it knows that for sure. If not, every release waits for such a device.
+    knows_orders: bool,
     needs_probe: bool,
 }
 
@@ -97,6 +99,7 @@ struct State {
     rests_idle: bool,
     lingering: Option<Lingering>,
     outlasts_wait: bool,
+    has_long_timer: bool,
     /// The most that has lingered while this session was open. News of a range that shrinks would not cross a deep tree in time.
     lingered: Option<Lingering>,
     /// What that comes to, by the bus's past orders.
@@ -124,6 +127,7 @@ impl Devices {
             excesses_pu: [0.0; 2],
             is_buffer: false,
             awaits_orders: false,
+            knows_orders: true,
             needs_probe: false,
         }
     }
@@ -182,7 +186,8 @@ impl Devices {
         state.former_cap_mw = state.cap_mw.or(state.former_cap_mw).filter(|_| may_have_aged);
         state.strains_limit &= cap_mw.is_none();
         (state.cap_mw, state.capability, state.seen) = (cap_mw, limits, seen);
-        (state.lingering, state.outlasts_wait) = (lingering, outlasts_wait);
+        (state.lingering, state.outlasts_wait, state.has_long_timer) =
+            (lingering, outlasts_wait, facts.has_long_timer);
         state.lingered = state.lingered.max(lingering);
         let had_foreign_curve = std::mem::replace(&mut state.has_foreign_curve, facts.has_foreign_curve);
         let rested_idle = std::mem::replace(&mut state.rests_idle, facts.rests_idle && !is_handed_back);

@@ -5,6 +5,7 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate, generate_region, region_depth};
 use feederwide_model::{Policy, Session};
+use feederwide_record::AssumedRow;
 use feederwide_sim::{Options, Trial};
 use std::collections::BTreeSet;
 
@@ -114,11 +115,48 @@ fn a_live_site_that_keeps_its_setpoints_breaks_no_limit() {
     assert!(summary.plant.bill.outside_s < 60.0, "{:?} {:?}", summary.plant.excursions, summary.sessions);
 }
 
-/// Before the first commit its devices may hold anything, and the proof needs more room for that than the 1% pays for.
+/// The most reactive power in a range of `session`, as a share of its device's rating, that no setpoint has had.
+fn unexplained_share(case: &Case, trial: &Trial, session: u32) -> f64 {
+    let rows = Vec::from_iter(trial.record.assumed.iter().filter(|row| row.session == Session(session)));
+    let share = |row: &&AssumedRow| {
+        let device = &case.network().devices()[case.network().device_index(row.device?)?].1;
+        let told = trial.record.setpoints.iter().filter(|told| told.device == device.id);
+        let told_q = told.map(|told| told.setpoint.q.abs()).fold(0.0, f64::max);
+        let [least, most] = row.range?.q_mvar;
+        Some((most.max(-least) - told_q) / device.s_max_mva)
+    };
+    rows.iter().filter_map(share).reduce(f64::max).expect("some device is left out")
+}
+
+/// Its standby hears of the commit before it has caught up, and so goes by what the vote says.
+#[test]
+fn a_site_that_dies_just_after_its_vote_is_proved_for_its_setpoints_and_not_for_its_ratings() {
+    let case = feeder(3);
+    for session in [1, 2] {
+        let calm = passed(&case, &on_machines(MACHINES, "")).summary.sessions.remove(session - 1);
+        let after_s = calm.decided_s.unwrap() - 0.001;
+        let keys = format!("who = {{ machine = 5 }}; session = {session}; after_s = {after_s}");
+        let trial = passed(&case, &on_machines(MACHINES, &script(&keys, "'site_dead'")));
+        assert!(unexplained_share(&case, &trial, session as u32 + 1) < 0.01, "{keys}");
+    }
+}
+
+/// The silent devices elsewhere include some of hosts that it stands by for, and which have never heard it.
+#[test]
+fn a_site_that_is_dark_from_the_first_start_widens_no_range() {
+    let case = feeder(2);
+    let faults = script("who = { machine = 5 }; session = 1", "'site_cut_off'")
+        + &script("who = { share = 0.2 }; session = 1", "'unreachable'");
+    let trial = passed(&case, &on_machines(MACHINES, &format!("lead_in_s = 60\nfrom_boot = true\n{faults}")));
+    assert_eq!([1, 2].map(|session| unexplained_share(&case, &trial, session) < 0.01), [true; 2]);
+}
+
+/// The client does not count from 1, so its devices may hold anything. The proof needs more room for that than the 1% pays for.
 fn a_dark_site_on_an_unbalanced_tree_is_proved(links: Profile, within_s: f64) {
     let (buses, depth) = (3000, region_depth(3000, 1));
     let recipe = Recipe { buses, depth, sessions: 1, start_hour: 18.25, seed: 41012, ..Recipe::default() };
-    let fault = script("who = { machine = 9 }; session = 1", "'site_cut_off'");
+    let fault = script("who = { machine = 9 }; session = 1", "'site_cut_off'")
+        + &script("who = 'all'; session = 1", "'mistyped_number'");
     let options = Options { links, ..on_machines(25, &format!("lead_in_s = 40\n{fault}")) };
     let session = passed(&generate_region(&recipe, 1).unwrap(), &options).summary.sessions.remove(0);
     assert!(session.decided_s.is_some_and(|after_s| after_s < within_s), "{session:?}");

@@ -1,0 +1,100 @@
+//! Which orders a bus's devices can still be following.
+//!
+//! A device holds only what its bus has voted for in some commit. So it is enough to know every commit since the last release,
+//! with none missing. An old disk looks like a current one, so each link of that chain needs evidence:
+//!
+//! | link | evidence |
+//! | --- | --- |
+//! | no commit came after the newest on record | the same as would let the bus apply that one |
+//! | none came between that and the one before | the bus had caught up as it heard of the newer, or one of its votes [says so](crate::Vote::follows) |
+//! | none came before the first | the client's word: it has numbered a session 1 |
+//!
+//! A vote is saved, and copied to the standbys, before it leaves. So whoever can find the vote of a commit also finds what its
+//! predecessor knew then, even if that died before the commit came.
+//!
+//! A tree that has lost every disk looks like a new one but for the client's numbers. So what rests on those is only
+//! *presumed*. It narrows ranges, but spares no release.
+
+use super::Agreement;
+use super::rewiring::Rewired;
+use crate::{Payload, Stance};
+use feederwide_model::{Session, SessionId};
+
+/// A bus keeps the orders of this many commits that it has not released. Only takeovers in a row add to them.
+const MOST_UNRELEASED: usize = 4;
+
+impl<P: Payload> Agreement<P> {
+    /// All the orders that the devices can still be following, if the bus can tell.
+    ///
+    /// That takes no account of a commit of the open session that it has not heard of. No vote that it casts now is part of one.
+    pub fn may_hold(&self) -> Option<Vec<&P::Setpoints>> {
+        self.unreleased(self.commit_record.earlier.as_deref()).filter(|_| self.has_newest_orders())
+    }
+
+    /// The same if its tree had no life before the client's first session.
+    pub fn presumably_holds(&self) -> Option<Vec<&P::Setpoints>> {
+        let is_current = match self.outcomes.commit {
+            Some(_) => self.has_newest_orders(),
+            None => self.last_commit_for_sure().is_some(),
+        };
+        self.unreleased_in_new_tree().filter(|_| is_current)
+    }
+
+    /// The newest commit, or 0 in a tree that seems new, if no other with a vote of this bus can come before the open session's.
+    pub(super) fn last_commit_for_sure(&self) -> Option<SessionId> {
+        let (last, watermark) = (self.outcomes.committed(), self.recovery.watermark()?);
+        let voted = watermark.voted().max(self.votes.session());
+        let before_open = SessionId(self.session.0.saturating_sub(1));
+        let has_no_gap = || self.known_outcomes().commit_is_newest_up_to(voted.min(before_open));
+        let is_sure = self.has_vote_that_follows(self.session)
+            || match self.outcomes.commit {
+                Some(_) => has_no_gap() && self.has_newest_orders(),
+                None => self.session.number() <= Session(1) || (self.has_dated_first && has_no_gap()),
+            };
+        is_sure.then_some(last)
+    }
+
+    /// Just before the commit of `session` takes the place of the last. What this notes is saved with that commit.
+    pub(super) fn keep_unreleased(&mut self, session: SessionId) {
+        let is_next = self.has_vote_that_follows(session)
+            || (session == self.session
+                && (self.has_newest_orders() || self.last_commit_for_sure().is_some()));
+        let kept = |orders: Option<Vec<&P::Setpoints>>| {
+            let few = orders.filter(|orders| is_next && orders.len() <= MOST_UNRELEASED);
+            few.map(|orders| orders.into_iter().cloned().collect())
+        };
+        let earlier = kept(self.unreleased(self.commit_record.earlier.as_deref()));
+        self.commit_record.presumed = kept(self.unreleased_in_new_tree().filter(|_| earlier.is_none()));
+        self.commit_record.earlier = earlier;
+    }
+
+    /// Whether a vote in `session` says that the newest commit on record was the last before it.
+    fn has_vote_that_follows(&self, session: SessionId) -> bool {
+        let last = Some(self.outcomes.committed());
+        self.votes.session() == session && self.votes.iter().any(|vote| vote.follows == last)
+    }
+
+    /// Whether the bus has its vote in the newest commit, and no incarnation can have given later orders.
+    fn has_newest_orders(&self) -> bool {
+        let mut known = self.known_outcomes();
+        if known.closed.0.saturating_add(1) == self.session.0 {
+            known.closed = self.session;
+        }
+        self.is_newest(&known) && self.rewired() == Rewired::No
+    }
+
+    /// The orders of the newest commit on record, and until the bus has released for that, those `earlier` too.
+    fn unreleased<'a>(&'a self, earlier: Option<&'a [P::Setpoints]>) -> Option<Vec<&'a P::Setpoints>> {
+        let newest = self.applicable_vote()?;
+        let earlier = if self.switch.released() == newest.session { &[] } else { earlier? };
+        let all = earlier.iter().chain([&newest.setpoints]);
+        Some(all.filter(|&orders| P::stance(orders) == Stance::Active).collect())
+    }
+
+    fn unreleased_in_new_tree(&self) -> Option<Vec<&P::Setpoints>> {
+        match self.outcomes.commit {
+            Some(_) => self.unreleased(self.commit_record.presumed.as_deref()),
+            None => Some(Vec::new()),
+        }
+    }
+}
