@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | to give less than it was told | tell it no more than it gave |
 //! | to give nothing at all | tell it 0, except for real power the other way, since a battery may only be full or empty |
+//! | to give none of its sun | leave it out at first, since under a cap of 0 it could not show that the sun is back |
 //! | to give reactive power the wrong way | tell it no reactive power |
 //! | to give more than it was told, or real power the wrong way | leave it out, and are proved for what it was seen to do too |
 //!
@@ -83,6 +84,11 @@ impl Ability {
         for (reach, given) in learnt.reach.iter_mut().zip(directions(power)) {
             was_beyond |= reach.take_if(|reach| given > *reach + tolerance).is_some();
         }
+        // Its fallback may be under the tolerance.
+        let has_sun = device.kind == DeviceKind::Solar && power.p > IDLE_SHARE * device.s_max_mva;
+        if has_sun && learnt.reach[1].take().is_some() {
+            (was_beyond, learnt.gave_nothing) = (true, false);
+        }
         if learnt.gave_nothing && power.p.hypot(power.q) > tolerance {
             learnt.gave_nothing = false;
             // A battery that was full has room again.
@@ -155,6 +161,15 @@ impl Ability {
         self.is_needed = self.measured.is_some_and(|at| at.q.is_some());
     }
 
+    /// Whether sessions must do without it.
+    pub fn is_left_out(&self, device: &Device) -> bool {
+        // One that has failed a trial too is most likely dead. A cap of 0 then spares the room for its sun.
+        let is_first_rest =
+            self.rests_until.is_some() && u64::from(self.learnt.rest_s) <= FIRST_REST.as_secs();
+        let may_be_in_the_dark = device.kind == DeviceKind::Solar && self.learnt.reach[1].is_some();
+        self.learnt.seen.is_some() || (may_be_in_the_dark && is_first_rest)
+    }
+
     /// What its state leaves of the limits that it has `published`.
     pub fn in_service(&self, device: &Device, published: Capability) -> Capability {
         let is_busy = |at: Measured| at.p.hypot(at.power().q) > IDLE_SHARE * device.s_max_mva;
@@ -187,10 +202,11 @@ impl Ability {
     }
 
     /// Why sessions count on it for less than its case and its own limits say, after a miss.
-    pub fn problem(&self, now: Instant) -> Option<String> {
+    pub fn problem(&self, device: &Device, now: Instant) -> Option<String> {
         let minutes = ((self.rests_until? - now).as_secs_f64() / 60.0).ceil();
         let effect = match self.learnt {
             Learnt { seen: Some(_), .. } => "went beyond its setpoint, so sessions leave it out",
+            _ if self.is_left_out(device) => "gave none of its sun, so sessions leave it out until it does",
             Learnt { gave_nothing: true, .. } => {
                 "delivered nothing of its setpoint, so sessions do without that"
             }

@@ -315,7 +315,24 @@ fn an_inverter_that_gives_none_of_its_sun_is_dead_but_one_that_gives_little_is_u
     assert!(!cloudy.tell(SUN_MW, -0.2).run(600).has_problem() && cloudy.range() == WHOLE);
     let mut dead = Bench::new(DeviceKind::Solar, is_dead);
     assert!(!dead.shows(Service::Asleep).tell(0.05, 0.0).has_problem(), "it may be dawn");
-    assert!(dead.tell(SUN_MW, 0.0).has_problem() && dead.range()[1] == 0.0);
+    assert!(dead.tell(SUN_MW, 0.0).has_problem() && dead.facts.limits.p_max == 0.0);
+}
+
+#[test]
+fn an_inverter_in_the_dark_is_left_out_until_it_gives_some_sun_and_is_capped_once_it_has_failed_a_trial() {
+    let in_the_dark = || {
+        let mut bench = Bench::new(DeviceKind::Solar, is_dead);
+        assert_eq!(bench.tell(SUN_MW, 0.0).facts.condition, DeviceCondition::OutOfReach);
+        bench.supervisor.command(Ticket(1), &Order::Release, &[]);
+        bench
+    };
+    let mut obedient = in_the_dark();
+    obedient.run(9).response = |_, _| Some(Power { p: 0.03, q: 0.0 });
+    assert_eq!(obedient.run(9).range(), WHOLE);
+
+    let mut dead = in_the_dark();
+    let trial_mw = dead.run(610).range()[1];
+    assert_eq!(dead.tell(trial_mw, 0.0).range()[1], 0.0);
 }
 
 #[test]

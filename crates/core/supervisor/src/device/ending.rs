@@ -146,12 +146,14 @@ impl DeviceVisits {
         let miss = self.judge_delivery(state, now);
         self.reporter.record.limits = Some(self.own_limits());
         let unfit = self.fitness.problem();
-        let condition =
-            if unfit.is_some() || self.ability.learnt.seen.is_some() || self.restrained.bars_setpoints() {
-                DeviceCondition::OutOfReach
-            } else {
-                DeviceCondition::Ready(self.counted_on())
-            };
+        let condition = if unfit.is_some()
+            || self.ability.is_left_out(&self.device)
+            || self.restrained.bars_setpoints()
+        {
+            DeviceCondition::OutOfReach
+        } else {
+            DeviceCondition::Ready(self.counted_on())
+        };
         self.tell(condition, turn);
         let capability = self.ability.in_service(&self.device, self.found.resolution.capability);
         let able = Resolution { capability, ..self.found.resolution };
@@ -224,7 +226,7 @@ impl DeviceVisits {
             Delivery::Verified if !is_measured => Some(Delivery::Unverified),
             delivery => told.map(|_| delivery),
         };
-        self.reporter.status.delivery_problem = self.ability.problem(now);
+        self.reporter.status.delivery_problem = self.ability.problem(&self.device, now);
         miss
     }
 
