@@ -15,6 +15,7 @@ use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, METER_INTERVAL, Session};
 use feederwide_plant::Readings;
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// The most virtual time between two hand-overs of the log, which bounds the memory that it takes.
@@ -79,6 +80,14 @@ impl<'a> Run<'a> {
             engine.visit(|machine, queue| machine.lead_in(span, queue));
             let until = engine.now() + span;
             lead_in = view::run_until(&mut engine, until, viewer);
+            // A home's first start is on no other record either, and would excuse what only a restart may.
+            let mut started = BTreeSet::new();
+            lead_in.retain(|entry| match entry.what {
+                HostEvent::LeaseGained { shard, host, .. } => {
+                    awaits_fleet || !started.insert(entry.bus) || shard != host
+                }
+                _ => true,
+            });
         }
         // Finding the centres is no session's work.
         engine.take_work();
