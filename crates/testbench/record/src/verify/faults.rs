@@ -4,7 +4,7 @@ use super::{Allowances, Change, History, NEVER};
 use crate::{AFTERMATH_S, FaultTimes, Harm, Hit, Kind, Outage, Shard};
 use feederwide_model::timings::LONGEST_HOLDOVER;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{DeviceId, HostId, Session};
+use feederwide_model::{Device, DeviceId, DeviceTiming, HostId, Session};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -61,6 +61,17 @@ impl<'a> Faults<'a> {
     /// The longest that a host which is cut off can keep a setpoint in a device, if the timers are known.
     pub fn longest_hold_s(&self) -> Option<f64> {
         self.allowances.revert_s.map(|revert_s| LONGEST_HOLDOVER.as_secs_f64() + 2.0 * revert_s)
+    }
+
+    /// Whether a setpoint can last for longer than neighbours wait, even if nobody renews it.
+    pub fn has_long_timer(&self, device: &Device) -> bool {
+        let usual_s = DeviceTiming::default().revert.as_secs_f64();
+        !device.has_timer() || self.allowances.revert_s.is_none_or(|revert_s| revert_s > usual_s)
+    }
+
+    /// Whether a mistake of the client may have hidden from the tree that the first session was the first.
+    pub fn may_garble_first_session(&self) -> bool {
+        self.hit(0..self.shards.len(), self.since_issue(Session(1), 0.0), |hit| hit == Hit::Forecast)
     }
 
     /// Whether any fault in the tree bears on this time.

@@ -2,17 +2,21 @@
 //!
 //! A bus knows a device's cap, curve and orders, unless a fault since its last setpoint can have cost it what it had saved.
 //! Only the rating and the sun then bound the range. After a mere restart it cannot tell when the last setpoint ran out.
+//!
+//! Nor can it tell a sound disk from an old one by itself. It needs a survivor's word that no commit is missing, and before
+//! the first commit the client's.
 
 use super::applied::has_setpoint;
 use super::timeline::SessionHistory;
 use super::{Breach, Faults, History, Promise};
-use crate::{AFTERMATH_S, FalseReading};
+use crate::{AFTERMATH_S, FalseReading, Kind};
 use feederwide_model::tolerance::{DEADLINE, DEVICE_MW, VOLTAGE_PU};
 use feederwide_model::{
     BusId, ControlMode, Curve, Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Session,
     Setpoint,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// A cap is read back in the steps of its register, which may be this share of the rating.
 const STEP_SHARE: f64 = 0.01;
@@ -72,9 +76,14 @@ fn too_wide(
         let (bus, past) = (history.device(at).1, &pasts[at]);
         let since_s = past.told_s.unwrap_or(faults.since_issue(Session(1), 0.0).start);
         let has_started = changed_s.get(&bus) >= Some(&since_s);
-        // Without a commit that has served the device, any start looks like one after a loss of all disks.
-        let is_new = past.setpoints.is_empty() && (has_started || faults.hit_host(bus, since_s..span_s.end));
-        let may_be_unsure = is_new || faults.may_have_forgotten(bus, since_s..span_s.end);
+        let may_have_booted = has_started || faults.hit_host(bus, since_s..span_s.end);
+        let lacks_word = past.setpoints.is_empty()
+            && (faults.may_garble_first_session()
+                || ((may_have_booted || faults.hide(bus, device.id, since_s..since_s))
+                    && (faults.has_long_timer(device) || missed_first_commit(history, session))));
+        let may_be_unsure = lacks_word
+            || (has_started && lacks_survivor(history, bus, since_s..span_s.end))
+            || faults.may_have_forgotten(bus, since_s..span_s.end);
         let mut possible = if may_be_unsure {
             anything(device, forecast)
         } else {
@@ -102,6 +111,27 @@ fn too_wide(
         is_within(&judged_points(claimed.of(device)), &possible, DEVICE_MW + STEP_SHARE * device.s_max_mva)
     };
     own.ranges.iter().find(|&(&at, claimed)| !is_explained(at, claimed)).map(|(&at, _)| at)
+}
+
+/// Whether the client's first session has passed without a commit, so that a bus which has started since has not heard of it.
+fn missed_first_commit(history: &History, session: Session) -> bool {
+    session > Session(1) && !history.moves.iter().any(|event| event.session == Session(1))
+}
+
+/// Whether, since `bus` last released or since this time began, its whole tree has restarted or a session has stayed in doubt there.
+fn lacks_survivor(history: &History, bus: usize, span_s: Range<f64>) -> bool {
+    let mut moves = history.moves.iter().filter(|event| event.bus == bus && span_s.contains(&event.time_s));
+    let released = moves
+        .rfind(|event| event.kind == Kind::Release && event.time_s < span_s.end - DEADLINE.as_secs_f64());
+    let span_s = released.map_or(span_s.start, |event| event.time_s)..span_s.end;
+    let changes = history.changes.iter().filter(|(time_s, ..)| span_s.contains(time_s));
+    let restarted = BTreeSet::from_iter(changes.map(|&(_, at, _)| at));
+    let mut events = history.sessions.values().flat_map(|own| &own.events);
+    restarted.contains(&bus)
+        && (restarted.len() == history.tree.buses.len()
+            || events.any(|event| {
+                (event.bus, event.kind) == (bus, Kind::InDoubt) && span_s.contains(&event.time_s)
+            }))
 }
 
 /// All its corners, unless its step to a held setpoint has both powers. A cap may leave that reactive power without the real,

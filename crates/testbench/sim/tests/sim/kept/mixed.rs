@@ -139,9 +139,7 @@ fn so_does_one_whose_bus_restarts_in_the_first_changeover() {
 
 /// Its hosts see what they would if their disks were old, and a later commit had given it any setpoint.
 #[test]
-#[should_panic(expected = "is wider than what it may be doing")]
-fn known_issue_a_silent_device_has_its_whole_rating_as_its_range_after_a_restart_of_the_whole_tree() {
-    // Each seed needs its timing, so any one may miss it.
+fn a_silent_device_may_have_its_whole_rating_as_its_range_after_a_restart_of_the_whole_tree() {
     check_with_caps(3_600_000_029);
     let (case, options) = small_scenario(2_100_001_052);
     let case = case.with_curves().with_untimed_devices(options.seed);
