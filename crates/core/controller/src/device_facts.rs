@@ -26,7 +26,7 @@ pub struct DeviceFacts {
     pub has_long_timer: bool,
     /// Whether an order hands it back to its owner. That removes its cap, and waits for no session.
     pub is_handed_back: bool,
-    /// Whether that has been read back, so that it keeps no curve that a node has given it.
+    /// Whether it has been found to keep no curve that a node has given it for another site, as after a hand-back.
     pub is_cleared: bool,
 }
 

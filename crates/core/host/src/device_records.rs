@@ -6,7 +6,7 @@ use crate::bus::Bus;
 use crate::cap_ages::RecalledCap;
 use crate::{BusConfig, FormerSite, Host, Now, Output, Record, Tap};
 use feederwide_controller::{Records, Slot};
-use feederwide_model::{BusId, DeviceId, Instant, SessionId, Site, UnixTime};
+use feederwide_model::{BusId, DeviceId, Fingerprint, Instant, SessionId, Site, UnixTime};
 use feederwide_supervisor::{DeviceRecord, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,6 +40,11 @@ impl SavedDevices {
 
 fn share_of(site: &Site, all: &DeviceRecords) -> DeviceRecords {
     site.equipment().filter_map(|id| Some((id, all.get(&id)?.clone()))).collect()
+}
+
+/// Tells a bus's site from any other that it has had, and from the same before a change that has been undone.
+pub(crate) fn edition_of(config: &BusConfig) -> Fingerprint {
+    Fingerprint::of(&config.site).plus(Fingerprint(config.revision))
 }
 
 /// The signs of when a bus's devices were last visited.
@@ -80,7 +85,8 @@ pub(crate) fn recall(
         let is_of_it = |record: &&DeviceRecord| {
             config.site.devices.get(position).is_none_or(|it| record.is_of(it, named))
         };
-        let Some(record) = all.get(&id).filter(is_of_it).cloned() else { continue };
+        let Some(mut record) = all.get(&id).filter(is_of_it).cloned() else { continue };
+        record.keeps_no_other_curve &= record.site == edition_of(config);
         let stamp = visited.stamp_of(&record, config.revision);
         let age = visited.age_of(stamp, now);
         let aged = (age, now.instant);

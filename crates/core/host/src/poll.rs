@@ -247,6 +247,7 @@ impl<T: Tap> Host<T> {
                 Supervised::Record(position, mut record) => {
                     let device = id(position);
                     record.saved_at = Some(self.stamp(place, now));
+                    record.site = crate::device_records::edition_of(&self.buses[place].config);
                     self.put_device(device, *record);
                     must_save = true;
                 }

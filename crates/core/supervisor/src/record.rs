@@ -5,7 +5,9 @@ use crate::ability::Learnt;
 use crate::conduct::Conduct;
 use crate::lapse::TimerFaults;
 use feederwide_controller::tagged;
-use feederwide_model::{Capability, Device, DeviceKind, InjectionRange, Position, Power, Session, UnixTime};
+use feederwide_model::{
+    Capability, Device, DeviceKind, Fingerprint, InjectionRange, Position, Power, Session, UnixTime,
+};
 use std::time::Duration;
 
 /// A host that has missed more changes of a memo than this is not known to have an old one.
@@ -43,6 +45,10 @@ pub struct DeviceRecord {
     pub is_untimed: bool,
     /// Whether it was last found with a curve that is not the node's.
     pub has_foreign_curve: bool,
+    /// Whether it was last found with no fallback curve but that of its bus's `site`.
+    pub keeps_no_other_curve: bool,
+    /// Of that site and its revision, when its host saved this.
+    pub site: Fingerprint,
     /// As in its last [`Reading`](crate::Reading::rests_idle).
     pub(crate) rests_idle: bool,
     /// [Likewise](crate::Reading::kept_cap), unless nothing explained that. A release without this leaves `None`.
@@ -89,7 +95,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve, 41 hand_backs, 42 has_meter, 43 memo_lineage, 50 unexplained_mw, 51 began_unexplained };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve, 41 hand_backs, 42 has_meter, 43 memo_lineage, 50 unexplained_mw, 51 began_unexplained, 70 keeps_no_other_curve, 71 site };
 
     struct Conduct { 0 power, 1 ignores_cap };
 

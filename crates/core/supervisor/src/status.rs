@@ -162,7 +162,7 @@ impl Reporter {
             outlasts_wait: self.outlasts_wait,
             has_long_timer: self.has_long_timer,
             is_handed_back: self.is_handed_back,
-            is_cleared: self.record.is_handed_back,
+            is_cleared: self.record.is_handed_back || self.record.keeps_no_other_curve,
         }
     }
 

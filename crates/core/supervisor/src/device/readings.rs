@@ -81,6 +81,7 @@ impl DeviceVisits {
         (record.make, record.limits) = (Some((self.device.kind, self.device.s_max_mva)), limits);
         (record.cap_mw, record.cap_age_s) = (cap_mw, 0);
         record.has_foreign_curve = reading.resolution.has_foreign_curve;
+        record.keeps_no_other_curve = !reading.resolution.keeps_other_curve;
         record.rests_idle = reading.rests_idle;
         record.set_memo(reading.memo.clone());
         record.is_untimed = !self.device.has_timer();

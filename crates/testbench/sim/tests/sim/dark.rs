@@ -141,6 +141,14 @@ fn a_site_that_dies_just_after_its_vote_is_proved_for_its_setpoints_and_not_for_
     }
 }
 
+/// Its standby has no copy of the iterate, and goes by the devices' records.
+#[test]
+fn a_dark_site_s_inverters_are_known_to_have_had_their_curves() {
+    let case = feeder(4).with_curves();
+    let fault = script("who = { machine = 5 }; session = 1; after_s = 100", "'site_dead'");
+    assert!(unexplained_share(&case, &passed(&case, &on_machines(MACHINES, &fault)), 4) < 0.01);
+}
+
 /// The silent devices elsewhere include some of hosts that it stands by for, and which have never heard it.
 #[test]
 fn a_site_that_is_dark_from_the_first_start_widens_no_range() {
