@@ -70,6 +70,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [What a restarted bus goes by](evidence.md): deleting the lull, rewired buses, and what no bus can tell.
 - [Fencing](fencing.md): late writes to devices, and two copies of one node.
 - [Failover](failover.md): how a standby takes over from a dead machine, and forwards round a cut.
+- [What a dark site holds](what-a-dark-site-holds.md): the evidence that spares a standby whole ratings as ranges.
 - [Dark sites](dark-sites.md): committing round a site that has fallen silent with its devices, against shortening the holdover.
 - [What standbys cost](copies.md): which copies a takeover needs, short heartbeats, fewer writes, and a host past its capacity.
 - [Quiet leases](quiet-leases.md): asking the members in turn, against a longer term.

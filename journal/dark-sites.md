@@ -31,7 +31,7 @@ A bus without devices still logs no apply beside a lingering one, since promise 
 **Which setpoint lingers.** The first version took the last order of the standby's own incarnation, which repeats the commit that it finds. That failed for a site that goes
 dark after its votes: the standby cannot then rule out a commit of the open session, and orders nothing. Its devices got their whole ratings as ranges, for two sessions.
 But a new vote is committed only if no former one is. So the open session can be ignored, and the agreement now keeps the orders that it has not released. The whole rating
-remains for a takeover that the commit's wave overtakes, a second takeover, and a copy that is old.
+remained for a takeover that the commit's wave overtakes, until [votes named the commit that they follow](what-a-dark-site-holds.md).
 
 **A silent stepper is held** where it was last found, if it was under remote control, and its bus shows the proof as void. One that was under its own control still fails sessions.
 Proving several positions at once would need a range of turns ratios in the certificate, and was not tried.
