@@ -145,10 +145,9 @@ fn nor_does_one_that_is_joined_after_the_deadline() {
     );
 }
 
-/// An old bundle makes a host forget a silent inverter. That answers 3 s into session 4, which still allows for any curve.
+/// An old bundle makes a host forget a silent inverter. That answers 3 s into session 4, which then allows for no other curve.
 #[test]
-#[should_panic(expected = "is wider than what it may be doing")]
-fn known_issue_a_forgotten_device_that_answers_in_a_session_keeps_its_wide_range() {
+fn a_forgotten_device_that_answers_in_a_session_loses_its_wide_range() {
     assert_recovers("found-again-in-a-session", with_witnesses(70, Profile::Radio, 13, 671002782));
 }
 
@@ -222,8 +221,7 @@ fn known_issue_a_restart_beside_a_paused_host_and_a_switch_leaves_doubt() {
 
 /// Bus 2 is rewired twice while its inverter is silent.
 #[test]
-#[should_panic(expected = "is wider than what it may be doing")]
-fn known_issue_a_rewired_bus_keeps_a_wide_range_for_a_device_that_is_back() {
+fn a_rewired_bus_keeps_no_wide_range_for_a_device_that_is_back() {
     assert_recovers("found-again-after-a-switch", with_witnesses(70, Profile::Field, 6, 57202026));
 }
 

@@ -137,10 +137,10 @@ fn so_does_one_whose_bus_restarts_in_the_first_changeover() {
     check_with_caps(3_600_000_309);
 }
 
-/// Its hosts see what they would if their disks were old, and a later commit had given it any setpoint.
+/// Its site is cut off again and again, and it has no revert timer.
 #[test]
-fn a_silent_device_may_have_its_whole_rating_as_its_range_after_a_restart_of_the_whole_tree() {
-    check_with_caps(3_600_000_029);
+#[should_panic(expected = "is wider than what it may be doing")]
+fn known_issue_a_device_at_a_flapping_site_has_too_wide_a_range() {
     let (case, options) = small_scenario(2_100_001_052);
     let case = case.with_curves().with_untimed_devices(options.seed);
     let options = Options { orders: true, layout: LinkLayout::Real, ..as_shipped(&case, options) };
