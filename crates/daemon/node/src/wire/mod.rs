@@ -74,6 +74,7 @@ impl Wire {
         let socket = Socket::bind(address).with_context(|| format!("failed to bind UDP {address}"))?;
         let (routes, scheduler) =
             (Routes::new(bundle, None)?, scheduler.unwrap_or_else(|| Box::new(AsAsked)));
+        routes.look_up_all(clock::now());
         let counters = WireCounters::default();
         Ok(Self { socket, routes, scheduler, schedule: BTreeMap::new(), scheduled: 0, counters })
     }
@@ -85,6 +86,7 @@ impl Wire {
 
     /// Takes the routes of another bundle. It keeps its ports at the relays that stay as they are.
     pub fn reroute(&mut self, routes: Routes) {
+        routes.look_up_all(clock::now());
         for former in std::mem::replace(&mut self.routes, routes).relays {
             if let Some(relay) = self.routes.relays.iter_mut().find(|relay| relay.is_configured_like(&former))
             {

@@ -61,6 +61,14 @@ impl Routes {
         Ok(Self { links, hosts, relays: Shortcuts::of(bundle)? })
     }
 
+    /// Has every name looked up that has no address yet. A takeover may come just when no name server answers.
+    pub(super) fn look_up_all(&self, now: Instant) {
+        let peers = self.hosts.values().map(|peer| peer.borrow_mut());
+        peers
+            .filter(|peer| peer.listed.addresses.is_empty())
+            .for_each(|mut peer| peer.listed.look_up_again(now));
+    }
+
     /// The shortcuts at the relay in whose tunnels this address is.
     pub(super) fn relay_of(&mut self, address: SocketAddr) -> Option<&mut Shortcuts> {
         self.relays.iter_mut().find(|relay| relay.serves(address))
