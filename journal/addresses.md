@@ -38,6 +38,11 @@ They include keep-alives and handshakes. The hubs ran `wireguard-go`, whose pack
 I first meant to stop at the hubs, since TURN's ports seemed to need a directory. But the hubs are one: a host offers its port through the tunnel, and the peer echoes a token from port to port.
 The rest of the wire sees only the addresses in the tunnels. Any search closes the shortcut, so a lease never waits for an allocation. An allocation has a socket of its own, since a server refuses a second one from the same source.
 
+With 60 ms each way and a loss of 1% on each radio link, over twelve minutes, the same hosts took 2.14 GB and 59 bytes a packet. That includes the renewals at the TURN server, and searches that were needless.
+
+**Failing over.** The same fleet at rest lost each relay in turn, ten times, and one host's carrier took a new address five times. No lease was lost: with no delay, with 150 ms each way on each radio link, or with 400 ms,
+which is a round trip of 1.6 s. The slow runs lost 1% too. As a control, switching both relays off cost all seven leases. The time that a change takes was not measured. By design it is 1 s, the wait for the next datagram, and a round trip.
+
 **A relay forgets silent peers.** WireGuard refuses a handshake whose time is not later than the last, so a gateway that boots in 1970 would be shut out until the relay restarts. A loop on the relay drops that memory once a session has run out.
 
 **Names, not code, lead the tools there.** `relays` writes lines for `/etc/hosts`, so `ssh`, curl and Prometheus work too. Our client races a name's addresses, or each request would wait for a dead relay first.
