@@ -21,6 +21,8 @@ const BUSIER: f64 = 2.0;
 pub enum LateVote {
     #[strum(to_string = "a fault at or beside the bus")]
     Fault,
+    #[strum(to_string = "a controller elsewhere in the tree went down or came back")]
+    Takeover,
     #[strum(to_string = "a late forecast")]
     Forecast,
     #[strum(to_string = "a busy or slow machine")]
@@ -83,6 +85,7 @@ impl Inquest<'_> {
         let first_s = self.time_s(bus, Phase::FirstVote).unwrap_or(until_s);
         let cause = match () {
             _ if self.has_fault(bus, until_s) => LateVote::Fault,
+            _ if self.has_takeover(from_s, until_s) => LateVote::Takeover,
             _ if is_after(Phase::Forecast, from_s.midpoint(until_s)) => LateVote::Forecast,
             _ if self.is_busy(bus, from_s, until_s) => LateVote::Machine,
             _ if crosses && (first_s <= from_s || first_s >= until_s) => LateVote::Link,
@@ -126,6 +129,12 @@ impl Inquest<'_> {
             known.into_iter().flatten().any(bears)
                 || courses.outages_s.get(&near).into_iter().flatten().any(is_recent)
         })
+    }
+
+    fn has_takeover(&self, from_s: f64, until_s: f64) -> bool {
+        let mut all_s =
+            self.facts.courses.outages_s.range(self.tree.buses.clone()).flat_map(|(_, own_s)| own_s);
+        all_s.any(|time_s| (from_s..=until_s).contains(time_s))
     }
 
     fn is_busy(&self, bus: usize, from_s: f64, until_s: f64) -> bool {

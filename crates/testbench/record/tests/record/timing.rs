@@ -91,6 +91,20 @@ fn the_last_bus_is_put_down_to_what_held_it_up() {
 }
 
 #[test]
+fn a_late_vote_is_put_down_to_a_crash_elsewhere_only_if_that_fell_within_its_wait() {
+    let cause = |crashed_s: f64| {
+        // Session 3 has only this report at the source, which is far from the end of any chain of votes.
+        let edit = |entry: &mut Entry| {
+            if (entry.bus.0, entry.time_s) == (0, 650.0) {
+                (entry.time_s, entry.what) = (crashed_s, What::Crash);
+            }
+        };
+        timing(&Allowances::default(), edit, |_| {})[1].late_voter_cause
+    };
+    assert_eq!([301.0, 303.0].map(cause), [Some(LateVote::Takeover), Some(LateVote::Revote)]);
+}
+
+#[test]
 fn usage_counts_until_most_hosts_have_applied_and_across_a_restart() {
     let add = |folder: &Path| {
         let used = |user_s, disk_s| Usage { user_s, disk_s, ..Usage::default() };
