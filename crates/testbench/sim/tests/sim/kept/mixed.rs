@@ -147,6 +147,16 @@ fn known_issue_a_device_at_a_flapping_site_has_too_wide_a_range() {
     checked(&case, &with_registers(Options { faults: Faults::RandomWithSites, ..options }));
 }
 
+/// Release 0.4.0 shows it too. Whether a run does depends on the lengths of its datagrams.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_second_copy_of_a_paused_host_doubts_a_session_beside_a_lost_disk() {
+    let (case, options) = small_scenario(74_000_000);
+    for upgrades in [true, false] {
+        checked(&case, &Options { upgrades, layout: LinkLayout::Real, ..as_shipped(&case, options.clone()) });
+    }
+}
+
 #[test]
 fn a_cap_that_comes_as_a_setpoint_within_it_is_written_does_not_park_the_device() {
     let (case, options) = small_scenario(6_100_000_743);
