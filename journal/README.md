@@ -21,6 +21,7 @@ Some figures came from programs that are not in the repository, or no longer are
 
 ## The whole job
 - [Where the time goes](where-the-time-goes.md): the region at full size, beside the least time that its links allow.
+- [Making that table](timing-table.md): one command for any record, and how real nodes measure themselves.
 
 ## Finding the setpoints
 - [The baseline, and another solver](baseline.md): the textbook method and distopf, against which the solver is measured.

@@ -1,6 +1,6 @@
 # The baseline, and another solver
 
-The textbook method, asynchronous ADMM, is kept as `--solver plain`. On slow links it is dependable to a depth of about 50, and it applied
+The textbook method, asynchronous ADMM, was kept as `--solver plain` up to release 0.4.0, and was then removed, since nobody could use it at full size. On slow links it is dependable to a depth of about 50, and it applied
 no noon session of the reference case. distopf needs far fewer rounds than we do, but it solves whole areas on one machine, and stopped when a voltage limit bound.
 
 *From outside the repository:* the second check's verdicts, the reference case's network, and the IEEE 123's files.

@@ -2,6 +2,7 @@
 
 Saved records are tagged, so any release reads any other's. The wire stays positional and its version is negotiated. Both earlier releases' stores and bundles open in place,
 and on real processes no device lost its setpoint through that upgrade or its undoing. Leases and copies grew from 59 to 61 kB a session for each bus, and sessions took no longer.
+[Wire 7](#wire-7) is the first second version, and has a real field for each thing that wire 6 hid.
 
 ## The problem
 
@@ -95,3 +96,32 @@ The changelog's steps were followed on seven running hosts with standbys, a brok
   The way back now drops those columns, and with that step all rows were kept and new ones were added.
 
 0.3.0 inserts by position too. So a later release must put any new columns in a table of their own, or a rollback will meet the same fault.
+
+## Wire 7
+
+**The problem.** The steps for a new version existed, and yet release 0.4.0 avoided one. It hid its news where 0.3.0 would not look: in a padded varint, in the top bits of a version and of the shortfall, in numbers divided by 10¹², and under
+seven shards that do not exist. Each new field needed a new hiding place, and a reader had to know the phases of a cut to find where one list ended. Several changes needed fields at once.
+
+**The choice.** Wire 7 was raised once, with fields for all of those. Wire 6's forms are converted at the border, in one file each of the controller and of failover, so nothing else knows of them. The rehearsed version is gone, since sweeps now mix 6 and 7.
+
+| option | what came of it |
+| --- | --- |
+| keep the hidden forms in both versions, and only add fields | Not built. They could then never be deleted |
+| tell a balanced path's impedance from the edges of a cone by its size of 10⁻¹² | Not built. Both come as ten numbers, and a guess by size fails on a long enough line. The reader is told which way the message goes |
+| turn wire 6's remarks into the new list as they arrive | Not built. A beat's tag covers the bytes of the last message, and 0.4.0 interleaves the kinds, so the receiver could not make those bytes again. They stay as they came, and are parsed when asked for |
+
+**Cost.** A spread has five more bytes, and a message between hosts one. Each value for another host is now encoded in both versions. In a profile of 360 unbalanced buses with every link slow, all encoding of iterates took 0.5% of the samples, so that was left.
+The other lengths shifted the draws of one `known_issue` seed, which then missed its bug. A second listed seed still shows it.
+
+**Beside the real 0.4.0.** The simulator's hosts of wire 6 are this build, so they cannot show that it still speaks that rightly. So three of seven real nodes were killed in session 1, came back as 0.4.0, and changed back in session 4, with a tenth of the devices silent.
+A balanced feeder of 200 buses and a region's tree of 400 with standbys each applied all six sessions. A third feeder failed all six, and fails in the simulator on either release alone (`generate --buses 200 --depth 20 --unbalanced --curves --start 11.5 --seed 771`).
+
+### The saved solver
+It was one string of postcard bytes in the order of its types. So no field could be added, removed or moved, and 24 were skipped instead.
+
+| option | for | against |
+| --- | --- | --- |
+| a numbered tag on each of its fields | one kind of record | Not built. It has hundreds of numbers, each a tag longer. It needs the old shape frozen anyway, and every host that is rolled back starts cold, for no gain in this release |
+| **freeze 0.4.0's shape as a list of names, and save any other field beside it under its name** | Today's bytes are those of 0.4.0, so both directions stay warm. The types may gain, lose and reorder fields | The value passes through a tree of names: 1.9% of the samples in the real layout and 0.7% with every link slow, in the same profiles. The first added field makes a rollback to 0.4.0 start cold |
+
+Removing textbook ADMM was its first use: two fields went, and the iterates of all four recorded releases still load. If a host's processor time comes to matter at that scale, write straight from the serialiser.
