@@ -17,7 +17,7 @@ from . import _native, _tables
 from ._pandapower.setpoints import apply as apply_to_pandapower
 from ._progress import long_work
 
-Links = Literal["lan", "field", "uniform", "bursty", "radio"]
+Links = Literal["lan", "field", "uniform", "bursty", "radio", "cellular", "narrowband"]
 
 
 @dataclass(frozen=True, eq=False)

@@ -17,7 +17,7 @@ pub struct Scenario {
     /// The folder to write the record into.
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
-    /// The profile of every link: lan, field, uniform, bursty or radio.
+    /// The profile of every link: lan, field, uniform, bursty, radio, cellular or narrowband.
     #[arg(long, value_name = "PROFILE", default_value_t)]
     links: Profile,
     /// Which links have that profile: slow, for all of them, or real, for only those between machines.

@@ -16,7 +16,7 @@ use std::path::PathBuf;
 pub struct Args {
     /// The folder that holds the case.
     case: PathBuf,
-    /// Also say whether the deadline is within reach over these links: lan, field, uniform, bursty or radio.
+    /// Also say whether the deadline is within reach over these links: lan, field, uniform, bursty, radio, cellular or narrowband.
     // Gains a verdict on the deadline without a simulation: on `field` it estimated 36.0 s where 32.0 s was simulated.
     // Off since a case does not say what its links are. Give it before choosing links for a deep tree. See
     // journal/test-networks.md, "What links allow".

@@ -48,7 +48,7 @@ pub struct Args {
     // does not have the devices' addresses. Give it for any fleet that drives devices. See journal/register.md.
     #[arg(long, value_name = "FILE", conflicts_with = "bench")]
     register: Option<PathBuf>,
-    /// What the links are like, which sets the rate that the nodes keep to: lan, field, uniform, bursty or radio.
+    /// What the links are like, which sets the rate that the nodes keep to: lan, field, uniform, bursty, radio, cellular or narrowband.
     #[arg(long, value_name = "PROFILE", default_value_t)]
     links: Profile,
     /// Have the nodes add that profile's loss and delay to every link themselves.

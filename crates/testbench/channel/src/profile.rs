@@ -1,5 +1,6 @@
-//! The five named kinds of link.
+//! The named kinds of link.
 
+use crate::ModemQueue;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -31,17 +32,42 @@ pub enum Profile {
     Bursty,
     /// As [`Bursty`](Self::Bursty), at 100 kbit/s.
     Radio,
+    /// As [`Bursty`](Self::Bursty), behind one modem for each host, which sends 256 kbit/s and receives four times that.
+    Cellular,
+    /// Likewise with a modem that sends 64 kbit/s.
+    Narrowband,
 }
 
 impl Profile {
-    /// Every profile.
+    /// Every profile whose links are independent of each other.
     pub const ALL: [Self; 5] = [Self::Lan, Self::Field, Self::Uniform, Self::Bursty, Self::Radio];
+
+    /// The others.
+    pub const WITH_MODEMS: [Self; 2] = [Self::Cellular, Self::Narrowband];
+
+    /// The queue that all of a host's datagrams to other hosts pass, if there is one.
+    pub fn uplink(self) -> Option<ModemQueue> {
+        self.uplink_bit_s().map(ModemQueue::new)
+    }
+
+    /// Likewise of those from other hosts.
+    pub fn downlink(self) -> Option<ModemQueue> {
+        self.uplink_bit_s().map(|rate_bit_s| ModemQueue::new(4 * rate_bit_s))
+    }
+
+    const fn uplink_bit_s(self) -> Option<u64> {
+        match self {
+            Self::Cellular => Some(256_000),
+            Self::Narrowband => Some(64_000),
+            _ => None,
+        }
+    }
 
     /// What each direction carries, headers included, if there is a limit.
     pub const fn rate_bit_s(self) -> Option<u64> {
         match self {
             Self::Lan => None,
-            Self::Field | Self::Bursty => Some(2_000_000),
+            Self::Field | Self::Bursty | Self::Cellular | Self::Narrowband => Some(2_000_000),
             Self::Uniform => Some(10_000_000),
             Self::Radio => Some(100_000),
         }
@@ -70,20 +96,20 @@ impl Profile {
             Self::Lan => 0.0,
             Self::Field => 50e3 * (LN_40 * quantile).exp(),
             Self::Uniform => 50e3 + 1950e3 * quantile,
-            Self::Bursty | Self::Radio if congested => 1e6 + 1e6 * quantile,
-            Self::Bursty | Self::Radio => 50e3 + 20e3 * quantile,
+            _ if congested => 1e6 + 1e6 * quantile,
+            _ => 50e3 + 20e3 * quantile,
         };
         micros as u64
     }
 
     pub(crate) const fn has_spells(self) -> bool {
-        matches!(self, Self::Bursty | Self::Radio)
+        matches!(self, Self::Bursty | Self::Radio | Self::Cellular | Self::Narrowband)
     }
 }
 
 /// A name that is not one of the profiles.
 #[derive(Debug, thiserror::Error)]
-#[error("unknown link profile `{0}`: expected lan, field, uniform, bursty or radio")]
+#[error("unknown link profile `{0}`: expected lan, field, uniform, bursty, radio, cellular or narrowband")]
 pub struct UnknownProfile(String);
 
 fn unknown(name: &str) -> UnknownProfile {

@@ -79,3 +79,15 @@ fn cut_links_and_oversized_datagrams_carry_nothing() {
     channel.set_loss(1.0);
     assert_eq!(channel.send(Instant::default(), Train { copies: 1000, ..Train::single(10) }), None);
 }
+
+#[test]
+fn a_modem_serves_its_rate_in_order_and_holds_two_seconds() {
+    let (mut uplink, start) = (Profile::Narrowband.uplink().unwrap(), Instant::default());
+    let train = Train { payload_bytes: PAYLOAD, copies: 40, gap: Duration::ZERO };
+    let mut pass = |ms| {
+        let passed = uplink.pass(start + Duration::from_millis(ms), train);
+        passed.map(|(delay, train)| (delay.as_millis(), train.copies))
+    };
+    assert_eq!([0, 0, 0, 5000].map(&mut pass), [Some((31, 40)), Some((1281, 25)), None, Some((31, 40))]);
+    assert!(Profile::ALL.iter().all(|profile| profile.uplink().or(profile.downlink()).is_none()));
+}

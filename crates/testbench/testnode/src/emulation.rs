@@ -7,9 +7,11 @@
 //!
 //! A datagram that is held back dies with its sender, which one on a real link would not. Copies of saved records
 //! rely on that difference, so between hosts the sender only draws the losses, and the *receiver* adds the delay.
+//!
+//! Of a modem, only the uplink is emulated.
 
 use crate::EmulationConfig;
-use feederwide_channel::{Channel, LinkLayout, Profile};
+use feederwide_channel::{Channel, LinkLayout, ModemQueue, Profile};
 use feederwide_controller::Address;
 use feederwide_model::{BusId, HostId, Instant, Train};
 use feederwide_node::extensions::{Outgoing, Scheduler};
@@ -79,6 +81,7 @@ pub(crate) struct EmulatedLinks {
     channels: HashMap<(Way, bool), (Channel, f64)>,
     /// From each other host. They lose nothing.
     arrivals: HashMap<HostId, Channel>,
+    uplink: Option<ModemQueue>,
 }
 
 impl EmulatedLinks {
@@ -91,6 +94,7 @@ impl EmulatedLinks {
             losses,
             channels: HashMap::new(),
             arrivals: HashMap::new(),
+            uplink: config.profile.uplink(),
         })
     }
 
@@ -123,23 +127,26 @@ fn loss_on(way: Way, losses: &[LinkLoss]) -> Option<f64> {
 impl Scheduler for EmulatedLinks {
     fn schedule(&mut self, now: Instant, outgoing: Outgoing, send: &mut dyn FnMut(Instant, u16)) {
         let way = (outgoing.address, outgoing.host.filter(|_| !outgoing.is_internal));
+        let uplink = self.uplink.as_mut().filter(|_| !outgoing.is_internal);
+        let passed = uplink.map_or(Some((Duration::ZERO, outgoing.train)), |it| it.pass(now, outgoing.train));
+        let Some((queued, train)) = passed else { return };
         let channel = self.channel(way, outgoing.is_internal);
         if outgoing.is_internal {
-            if let Some(first) = channel.send(now, outgoing.train) {
+            if let Some(first) = channel.send(now, train) {
                 send(first, 1);
             }
             return;
         }
         if outgoing.address.is_none() {
-            return channel.send_each(now, outgoing.train, |_| send(now, 1));
+            return channel.send_each(now, train, |_| send(now + queued, 1));
         }
         let (mut first, mut last, mut survivors) = (Instant::from_micros(u64::MAX), now, 0_u16);
-        channel.send_each(now, outgoing.train, |time| {
+        channel.send_each(now, train, |time| {
             (first, last, survivors) = (first.min(time), last.max(time), survivors + 1);
         });
         let parcels = [(first, survivors.min(1)), (last, survivors.saturating_sub(1))];
         for (time, copies) in parcels.into_iter().filter(|&(_, copies)| copies > 0) {
-            send(self.held_until(now, time), copies);
+            send(self.held_until(now, time) + queued, copies);
         }
     }
 

@@ -20,6 +20,8 @@ pub(crate) struct Event {
 pub(crate) enum Input {
     /// It arrives over this link.
     Datagram { link: Link, bytes: Vec<u8> },
+    /// So many copies of that reach the queue of the machine's modem.
+    Downlink { link: Link, bytes: Vec<u8>, copies: u16 },
     /// For this bus.
     Forecast(BusId, Box<ForecastRecord>),
     /// A reading of that bus's meter.

@@ -38,7 +38,7 @@ use client::Client;
 use clock::Clock;
 use disk::Disk;
 use faults::{EARLIER_CHANGE, Faults, meant};
-use feederwide_channel::{LinkLayout, Profile};
+use feederwide_channel::{LinkLayout, ModemQueue, Profile};
 use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, Slot};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
@@ -74,6 +74,9 @@ pub(crate) struct Machine {
     /// All that any of its bundles has, in that order too. A bus's *place* is its index here.
     buses: Vec<Bus>,
     pub wires: BTreeMap<Link, Wire>,
+    /// What all those share, if the profile has modems.
+    uplink: Option<ModemQueue>,
+    downlink: Option<ModemQueue>,
     atlas: Arc<Atlas>,
     pub world: World,
     pub digests: Digests,
@@ -238,6 +241,8 @@ impl Machine {
             config,
             buses,
             wires: BTreeMap::new(),
+            uplink: world.links.uplink(),
+            downlink: world.links.downlink(),
             atlas,
             world,
             digests: Digests::default(),
@@ -400,6 +405,7 @@ impl Machine {
             Input::Request { from, incarnation, call } => self.serve(from, incarnation, *call, queue),
             Input::Polling(device, exchange) => self.exchange(device, *exchange, queue),
             Input::CutOff { bus, position, begins } => self.device(bus, position).cut_off(begins),
+            Input::Downlink { link, bytes, copies } => self.pass_downlink(link, bytes, copies, queue),
             Input::Datagram { link, ref bytes } => {
                 let impairment = self.wire(link).impairment;
                 if !impairment.is_deaf {

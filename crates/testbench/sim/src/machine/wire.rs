@@ -116,10 +116,16 @@ impl Machine {
         if !is_local {
             self.usage.count_sent(to.machine, link, train.wire_bytes());
         }
+        let uplink = self.uplink.as_mut().filter(|_| !is_local);
+        let has_modems = uplink.is_some();
+        let passed = uplink.map_or(Some((Duration::ZERO, train)), |uplink| uplink.pass(queue.now, train));
+        let Some((queued, train)) = passed else { return };
         let Wire { channel, impairment, is_internal, .. } =
             self.wires.get_mut(&link).expect("it has been laid");
-        let handling =
-            self.faults.slowed(HANDLING) + self.world.delay + impairment.draw_delay(&mut self.random);
+        let handling = queued
+            + self.faults.slowed(HANDLING)
+            + self.world.delay
+            + impairment.draw_delay(&mut self.random);
         if self.faults.is_cut_from(to.machine) {
             return;
         }
@@ -128,11 +134,15 @@ impl Machine {
         }
         let now = queue.now;
         let spare = self.atlas.spares.get(&to.machine).filter(|_| !*is_internal);
+        let input = |bytes| match has_modems {
+            true => Input::Downlink { link: to.link, bytes, copies: train.copies },
+            false => Input::Datagram { link: to.link, bytes },
+        };
         let mut post = |at, bytes: Vec<u8>| {
             if let Some(&spare) = spare {
-                queue.post(at, spare, Input::Datagram { link: to.link, bytes: bytes.clone() });
+                queue.post(at, spare, input(bytes.clone()));
             }
-            queue.post(at, to.machine, Input::Datagram { link: to.link, bytes });
+            queue.post(at, to.machine, input(bytes));
         };
         if is_local && self.world.layout == LinkLayout::Real {
             if impairment.loss == 0.0 || !self.random.random_bool(impairment.loss) {
@@ -146,6 +156,14 @@ impl Machine {
             });
         } else if let Some(at) = channel.send(now, train) {
             post(at + handling, bytes);
+        }
+    }
+
+    /// Every copy takes its time in the modem, also those that were lost before it.
+    pub(super) fn pass_downlink(&mut self, link: Link, bytes: Vec<u8>, copies: u16, queue: &mut EventQueue) {
+        let downlink = self.downlink.as_mut().expect("all machines have one profile");
+        if let Some((queued, _)) = downlink.pass(queue.now, Train { copies, ..Train::single(bytes.len()) }) {
+            queue.schedule(queue.now + queued, Input::Datagram { link, bytes });
         }
     }
 }
