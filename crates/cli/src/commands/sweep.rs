@@ -101,6 +101,10 @@ pub struct Args {
     // For its gain and when to give it, see `DeviceOptions::poll` and journal/polling-clients.md.
     #[arg(long, value_name = "SECONDS", conflicts_with = "device_request_ms", value_parser = clap::value_parser!(u64).range(1..=900))]
     poll_s: Option<u64>,
+    /// Put each host behind a modem that all its links share: `cellular` for an even seed, and `narrowband` for an odd one.
+    // Covers the pacing of a host's uplink. Off so that seeds draw the links that they always have. See journal/uplink.md.
+    #[arg(long, conflicts_with_all = ["case", "bare"])]
+    modems: bool,
     /// Give each machine standbys.
     // Covers leases, copies and takeovers. When pauses were first drawn, 95 of 1,200 seeds failed with it, and 44 of
     // 4,000 without. See journal/clocks.md and journal/failover.md.
@@ -152,6 +156,9 @@ pub fn run(args: &Args) -> Result<Exit> {
         }
         if args.sites {
             options.faults = Faults::RandomWithSites;
+        }
+        if args.modems {
+            options.links = Profile::WITH_MODEMS[(seed % 2) as usize];
         }
         if args.meters {
             options.meters = Meters::Erratic;
@@ -208,6 +215,7 @@ impl Args {
             (args.device_request_ms, args.poll_s) = *drivers.choose(&mut random).expect("there are some");
             args.poll_s.take_if(|_| args.untimed);
         }
+        args.modems |= Pcg64Mcg::seed_from_u64(!seed.rotate_left(20)).random_bool(0.15);
         // A register refuses a client that is untimed.
         args.untimed |= is_untimed && args.poll_s.is_none();
         args
@@ -266,6 +274,7 @@ fn replay_command(args: &Args, seed: u64) -> String {
         + if args.bounds { " --bounds" } else { "" };
     let meters = if args.meters { " --meters" } else { "" };
     let meters = meters.to_owned()
+        + if args.modems { " --modems" } else { "" }
         + if args.upgrades { " --upgrades" } else { "" }
         + if args.orders { " --orders" } else { "" }
         + if args.further_orders { " --further-orders" } else { "" };

@@ -15,6 +15,7 @@ const WALL_TOLERANCE_US: u64 = 100_000;
 pub(crate) struct Beat {
     /// The low bits of its stamp, and of the one that it echoes.
     pub stamps: [[u8; 4]; 2],
+    pub held: u16,
     pub acks: Vec<u32>,
     pub batch: u32,
     pub copies: Vec<u8>,
@@ -25,6 +26,7 @@ impl Beat {
         let stamps = [message.stamp, message.echo?].map(|stamp| (stamp.at.as_micros() as u32).to_le_bytes());
         Some(Self {
             stamps,
+            held: message.held,
             acks: message.acks.clone(),
             batch: message.batch,
             copies: message.copies.clone(),
@@ -33,7 +35,7 @@ impl Beat {
 
     /// The message that it stands for, after the `last`. Grants of the echoed stamp move on with that.
     pub fn after(self, last: &Message) -> Option<Message> {
-        let (Self { stamps: [stamp, echo], acks, batch, copies }, last_echo) = (self, last.echo?);
+        let (Self { stamps: [stamp, echo], held, acks, batch, copies }, last_echo) = (self, last.echo?);
         let (stamp, echo, mut news) =
             (nearest(last.stamp, stamp)?, nearest(last_echo, echo)?, last.news.clone());
         let passed_us = stamp.at.as_micros().wrapping_sub(last.stamp.at.as_micros()).cast_signed();
@@ -41,7 +43,7 @@ impl Beat {
         for (_, grant) in news.grants.iter_mut().filter(|(_, grant)| grant.stamp == last_echo.at) {
             grant.stamp = echo.at;
         }
-        Some(Message { stamp, echo: Some(echo), news, acks, batch, copies, ..*last })
+        Some(Message { stamp, echo: Some(echo), held, news, acks, batch, copies, ..*last })
     }
 }
 

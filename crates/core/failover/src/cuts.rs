@@ -31,7 +31,7 @@ impl Seat {
             let room = WINDOW.saturating_sub(peer.outbox.backlog(home));
             let fragments = self.inbox.fragments_after(home, relayed, room);
             if !fragments.is_empty() {
-                peer.send_fragments(&fragments, 2, now);
+                peer.send_fragments(&fragments, 2);
             }
         }
     }

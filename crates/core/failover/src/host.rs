@@ -3,6 +3,7 @@
 use crate::deposit::Pieces;
 use crate::handover::{Condition, Fitness};
 use crate::lease::{LeaseTiming, Member, Process, RefillNews};
+use crate::pace::Pace;
 use crate::peer::{Arrival, Peer};
 use crate::quiet;
 use crate::remark::Remark;
@@ -87,7 +88,7 @@ pub struct Failover {
     secret: Key,
     /// The wire versions that it speaks. Set them before it is first configured.
     pub speaks: WireVersions,
-    rate_bit_s: Option<u64>,
+    pub(crate) pace: Pace,
     has_working_disk: bool,
     is_drained: bool,
     pub(crate) device_timing_s: [u16; 2],
@@ -125,7 +126,7 @@ impl Failover {
             rejected: 0,
             secret: Key(seed),
             speaks: WireVersions::OWN,
-            rate_bit_s: None,
+            pace: Pace::default(),
             has_working_disk: true,
             is_drained: false,
             device_timing_s: [0; 2],
@@ -175,7 +176,7 @@ impl Failover {
             self.peers.push(peer);
         }
         peers.iter().for_each(|gone| self.recall_device_timing(gone.host, gone.state.device_timing_s, now));
-        self.rate_bit_s = config.rate_bit_s;
+        self.pace.path_bit_s = config.rate_bit_s;
     }
 
     /// Whether `config` is from before a change that this host has taken, of a shard that it can run under both, or of the
@@ -492,7 +493,7 @@ impl Failover {
         self.wake = self
             .peers
             .iter()
-            .map(Peer::due)
+            .map(|peer| peer.due(self.pace))
             .chain(lease_due)
             .chain(copies_due)
             .min()
@@ -609,7 +610,7 @@ impl Failover {
     }
 
     fn send_if_due(&mut self, place: usize, is_quiet: bool, now: Instant, out: &mut Vec<Action>) {
-        if now < self.peers[place].due() {
+        if now < self.peers[place].due(self.pace) {
             return;
         }
         let (to, process) = (self.peers[place].host, self.peers[place].process());
@@ -668,8 +669,8 @@ impl Failover {
         let own = self.seat(self.own.host).filter(|_| is_quiet);
         let turn = own.map(|seat| quiet::next_turn(seat.member.group(), to, now));
         let peer = &mut self.peers[place];
-        let (datagram, train) =
-            peer.send(Moment { nonce: self.own.nonce, at: now }, news, turn, self.rate_bit_s);
+        let (datagram, train) = peer.send(Moment { nonce: self.own.nonce, at: now }, news, turn, self.pace);
+        self.pace.turn.take_if(|host| *host == to);
         if shared().any(|seat| seat.member.is_claiming(now)) {
             peer.send_by(now + CLAIM_INTERVAL);
         }

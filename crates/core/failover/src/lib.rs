@@ -20,6 +20,7 @@
 //! | `peer`, `wire`, `beat`, `remark` | the datagrams between two hosts, and whether the other host is alive |
 //! | `deposit` | what a host leaves with the other members, and has back before it gets a lease |
 //! | `quiet` | fewer of them between sessions |
+//! | `pace` | and on a slow uplink |
 //! | `timers` | the other hosts' device timers |
 //! | `wall_clock` | the host's wall clock, as the others correct it |
 //! | `host`, `status` | [`Failover`], the state machine of one host, which joins these |
@@ -33,6 +34,7 @@ mod group;
 mod handover;
 mod host;
 pub mod lease;
+mod pace;
 mod peer;
 mod quiet;
 mod remark;

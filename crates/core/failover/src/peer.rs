@@ -3,12 +3,15 @@
 use crate::beat::Said;
 use crate::deposit::{Deposits, Pieces, Processes};
 use crate::lease::{Claim, Process};
+use crate::pace::Pace;
 use crate::quiet;
 use crate::remark::Remark;
 use crate::replication::{Fragment, Outbox, Secrecy};
 use crate::wall_clock::Reading;
-use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encode, is_beat};
-use feederwide_link::{Key, KeyExchange, LinkKeys, TAG_BYTES, WireVersions};
+use crate::wire::{
+    Body, Envelope, Forward, HELD_UNIT, HostState, LeaseNews, Message, Moment, encode, is_beat,
+};
+use feederwide_link::{Echo, Key, KeyExchange, LinkKeys, TAG_BYTES, WireVersions};
 use feederwide_model::timings::HOST_HEARTBEAT;
 use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train, sending_time};
 use std::collections::BTreeSet;
@@ -81,6 +84,12 @@ pub(crate) struct Peer {
     fragment_copies: u16,
     /// The newest stamp from its present process.
     stamp: Option<Moment>,
+    /// When that came.
+    stamped_at: Instant,
+    /// What its newest message has said of a datagram from this host, until that is taken.
+    pub echo: Option<Echo>,
+    /// When copies last left for it.
+    pub copies_sent_at: Instant,
     /// The nonce of the process that that one has taken the place of.
     former: Option<u64>,
     heard_at: Option<Instant>,
@@ -94,6 +103,8 @@ pub(crate) struct Peer {
     due: Instant,
     /// When the last datagrams will have left.
     free_at: Instant,
+    /// On a slow uplink, only copies make a message leave before this.
+    spared_until: Instant,
 }
 
 /// What a message is worth.
@@ -138,6 +149,9 @@ impl Peer {
             newest: None,
             fragment_copies: 1,
             stamp: None,
+            stamped_at: now,
+            echo: None,
+            copies_sent_at: now,
             former: None,
             heard_at: None,
             up_since: None,
@@ -146,6 +160,7 @@ impl Peer {
             forwarded: BTreeSet::new(),
             due: now,
             free_at: now,
+            spared_until: now,
         }
     }
 
@@ -214,11 +229,10 @@ impl Peer {
     }
 
     /// Queues fragments that go to so many `hosts`.
-    pub fn send_fragments(&mut self, fragments: &[Fragment], hosts: usize, now: Instant) {
+    pub fn send_fragments(&mut self, fragments: &[Fragment], hosts: usize) {
         for fragment in fragments {
             self.fragment_copies = FRAGMENT_COPIES.div_ceil(hosts.max(1)) as u16;
             self.outbox.push(fragment.clone());
-            self.send_by(now);
         }
     }
 
@@ -231,7 +245,7 @@ impl Peer {
         self.has_deposits = !own.is_empty() || !self.deposits.kept.is_empty();
         if self.is_keyed() && self.takes_copies(now) {
             let fragments = self.deposits.next_fragments(own, &self.outbox);
-            self.send_fragments(&fragments, 1, now);
+            self.send_fragments(&fragments, 1);
         }
     }
 
@@ -272,6 +286,11 @@ impl Peer {
                 self.former =
                     self.stamp.filter(|_| has_lasted && !is_former).map(|stamp| stamp.nonce).or(self.former);
             }
+            let echoed_before = self.newest.as_ref().and_then(|newest| newest.echo);
+            if let Some(echo) = fresh_echo.filter(|_| message.echo != echoed_before) {
+                self.echo = Some(self.timing_of(message, echo.at));
+            }
+            self.stamped_at = now;
             (self.stamp, self.newest) = (Some(message.stamp), Some(message.without_copies()));
             self.wall = fresh_echo.map(|echo| Reading::new(message.news.wall, echo.at, now));
             self.round_trip = fresh_echo.map_or(Duration::ZERO, |echo| now - echo.at);
@@ -298,6 +317,13 @@ impl Peer {
             (true, false) => Arrival::Overtaken,
             (true, true) => self.note_newest(message.news.state.clone(), now),
         }
+    }
+
+    fn timing_of(&self, message: &Message, sent_at: Instant) -> Echo {
+        let held = HELD_UNIT * message.held.into();
+        let arrived_us = message.stamp.at.as_micros().wrapping_sub(held.as_micros() as u64);
+        let (host, process) = (self.host, message.stamp.nonce);
+        Echo { host, process, sent_at, arrived_at: Instant::from_micros(arrived_us), held }
     }
 
     fn note_newest(&mut self, state: HostState, now: Instant) -> Arrival {
@@ -371,8 +397,11 @@ impl Peer {
     }
 
     /// When the next message is to be sent.
-    pub fn due(&self) -> Instant {
-        self.due.max(self.free_at)
+    pub fn due(&self, pace: Pace) -> Instant {
+        if pace.lets_copy_to(self.host) && self.outbox.is_ready() {
+            return self.free_at;
+        }
+        self.due.max(self.free_at).max(self.spared_until)
     }
 
     /// The next datagram, filled up with copies of records. A quiet host gives the time of its next `turn`.
@@ -381,9 +410,13 @@ impl Peer {
         stamp: Moment,
         news: LeaseNews,
         turn: Option<Instant>,
-        rate_bit_s: Option<u64>,
+        pace: Pace,
     ) -> (Vec<u8>, Train) {
-        let (mut message, now) = (self.compose(stamp, news), stamp.at);
+        let (mut message, now) = (self.compose(stamp, news, pace.lets_copy_to(self.host)), stamp.at);
+        let copied_bytes = message.copies.len();
+        if copied_bytes > 0 {
+            self.copies_sent_at = now;
+        }
         self.sent = self.sent.wrapping_add(1);
         let copies = match (std::mem::take(&mut self.is_urgent), message.copies.is_empty()) {
             (true, _) => URGENT_COPIES,
@@ -396,14 +429,15 @@ impl Peer {
             Some(beat) => self.envelope.seal_beat(beat, &message),
             None => self.envelope.seal(&Body::Message(message)),
         };
-        let gap = sending_time(datagram.len(), rate_bit_s.unwrap_or(ASSUMED_RATE_BIT_S));
+        let gap = sending_time(datagram.len(), pace.path_bit_s.unwrap_or(ASSUMED_RATE_BIT_S));
         self.free_at = now + gap * copies.into();
-        self.due = if self.outbox.has_unsent() { now } else { self.next_heartbeat(turn, now) };
+        self.spared_until = now + pace.least_interval(datagram.len() - copied_bytes);
+        self.due = self.next_heartbeat(turn, now);
         let train = Train { payload_bytes: datagram.len(), copies, gap };
         (datagram, train)
     }
 
-    fn compose(&mut self, stamp: Moment, news: LeaseNews) -> Message {
+    fn compose(&mut self, stamp: Moment, news: LeaseNews, may_copy: bool) -> Message {
         let Envelope { speaks, version, .. } = self.envelope;
         let needs_key = !news.state.revisions.is_empty() || self.has_deposits || self.is_keyed();
         let message = Message {
@@ -411,6 +445,11 @@ impl Peer {
             version,
             stamp,
             echo: self.stamp,
+            held: if version >= 7 {
+                (stamp.at - self.stamped_at).div_duration_f32(HELD_UNIT) as u16
+            } else {
+                0
+            },
             is_echo_proved: self.heard_at.is_some(),
             request: if needs_key { self.secrecy.request() } else { None },
             reply: self.secrecy.reply,
@@ -423,8 +462,8 @@ impl Peer {
         if !self.takes_copies(stamp.at) {
             self.outbox.clear();
         }
-        let (batch, fragments) =
-            self.outbox.next_batch(MAX_PAYLOAD_BYTES.saturating_sub(taken), version, stamp.at);
+        let room = if may_copy { MAX_PAYLOAD_BYTES.saturating_sub(taken) } else { 0 };
+        let (batch, fragments) = self.outbox.next_batch(room, version, stamp.at);
         Message { batch, copies: self.secrecy.seal(fragments, version), ..message }
     }
 
@@ -480,7 +519,7 @@ mod tests {
             });
             let state = HostState { revisions: [(HostId(0), 0)].into(), ..HostState::default() };
             let news = LeaseNews { state, ..LeaseNews::default() };
-            let message = self.peer.compose(Moment { nonce: self.nonce.into(), at: *now }, news);
+            let message = self.peer.compose(Moment { nonce: self.nonce.into(), at: *now }, news, true);
             let shows_record = message.copies.windows(RECORD.len()).any(|bytes| bytes == RECORD);
             assert!(!shows_record, "the shared key is enough to read a record");
             to.peer.receive(&message, to.nonce.into(), *now);

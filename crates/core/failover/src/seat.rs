@@ -326,7 +326,7 @@ impl Seat {
             }
             let (fragments, heard) =
                 (stream.take_fragments(now), standbys.iter().filter(|peer| peer.is_heard(now)).count());
-            standbys.into_iter().for_each(|peer| peer.send_fragments(&fragments, heard, now));
+            standbys.into_iter().for_each(|peer| peer.send_fragments(&fragments, heard));
         }
         Some(stream.due())
     }
@@ -343,7 +343,7 @@ impl Seat {
                 let told = self.noted.insert(peer.host, Arc::clone(&self.notes)).unwrap_or_default();
                 let new =
                     self.notes.difference(&told).filter_map(|note| Fragment::note(self.home(), note.clone()));
-                peer.send_fragments(&Vec::from_iter(new), 1, now);
+                peer.send_fragments(&Vec::from_iter(new), 1);
             }
         }
     }
@@ -358,6 +358,6 @@ impl Seat {
         let fragments = Vec::from_iter(self.inbox.take_recent());
         let is_standby =
             |peer: &&mut Peer| !fragments.is_empty() && self.has_candidate(peer.host) && peer.is_up(now);
-        peers.iter_mut().filter(is_standby).for_each(|peer| peer.send_fragments(&fragments, 1, now));
+        peers.iter_mut().filter(is_standby).for_each(|peer| peer.send_fragments(&fragments, 1));
     }
 }

@@ -11,6 +11,7 @@ use feederwide_link::{
 };
 use feederwide_model::{DeviceId, Epoch, HostId, Instant, UnixTime};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// The first byte, which tells these datagrams from those of links on the same socket.
 const KIND: u8 = FRAMING << 4 | 8;
@@ -21,6 +22,9 @@ const BEAT: u8 = KIND + 1;
 /// A forger gets one try for each datagram, and cannot check its guesses by itself.
 const BEAT_TAG_BYTES: usize = 8;
 
+/// Most messages then tell in one byte how long they have kept an echo.
+pub(crate) const HELD_UNIT: Duration = Duration::from_millis(10);
+
 /// The protocol between hosts.
 pub(crate) enum Hosts {}
 
@@ -29,7 +33,7 @@ layout! {
 
     enum Body { 0 Message(message), 1 Forward(echo, forward), 2 Refills(refills) };
 
-    struct Message { speaks, stamp, echo, is_echo_proved, news, acks, batch, request, reply, copies } unsent { version };
+    struct Message { speaks, stamp, echo, is_echo_proved, news, acks, batch, request, reply, copies, held since 7 } unsent { version };
 
     struct LeaseNews {
         state, wall, claims, grants, kept, marking, unclaimable, stuck, outbid, silent_timings_s, remarks since 7,
@@ -152,6 +156,8 @@ pub(crate) struct Message {
     pub stamp: Moment,
     /// The newest stamp that the sender has had from the receiver. It shows that this message is no replay.
     pub echo: Option<Moment>,
+    /// For how long the sender had had that stamp, in units of [`HELD_UNIT`].
+    pub held: u16,
     /// Whether the process that `echo` names has shown that it is no replay either.
     pub is_echo_proved: bool,
     pub news: LeaseNews,
@@ -217,10 +223,13 @@ impl Envelope {
     }
 
     /// The datagram with the `beat` of `message`.
-    pub fn seal_beat(&self, Beat { stamps, acks, batch, copies }: Beat, message: &Message) -> Vec<u8> {
+    pub fn seal_beat(&self, Beat { stamps, held, acks, batch, copies }: Beat, message: &Message) -> Vec<u8> {
         let mut datagram = encode(&(BEAT, self.own), FRAMING);
         datagram.extend(Self::beat_tag(self.beat_keys.current, &self.header_out, message).to_le_bytes());
         datagram.extend(stamps.as_flattened());
+        if message.version >= 7 {
+            datagram.extend(encode(&held, FRAMING));
+        }
         if !acks.is_empty() || batch != 0 || !copies.is_empty() {
             datagram.extend(encode(&(acks, (batch, copies)), FRAMING));
         }
@@ -233,9 +242,11 @@ impl Envelope {
         let (&tag, rest) = rest.split_first_chunk::<BEAT_TAG_BYTES>()?;
         let (&stamp, rest) = rest.split_first_chunk()?;
         let (&echo, rest) = rest.split_first_chunk()?;
+        let mut input = Reader::<Hosts>::new(rest, FRAMING);
+        let (held, rest) = (if last.version >= 7 { input.take()? } else { 0 }, input.rest);
         let (acks, (batch, copies)) =
             if rest.is_empty() { Default::default() } else { decode(rest, FRAMING)? };
-        let message = Beat { stamps: [stamp, echo], acks, batch, copies }.after(last)?;
+        let message = Beat { stamps: [stamp, echo], held, acks, batch, copies }.after(last)?;
         let mut keys = [self.beat_keys.current].into_iter().chain(self.beat_keys.also_accepted);
         keys.any(|key| Self::beat_tag(key, &self.header_in, &message) == u64::from_le_bytes(tag))
             .then_some(message)

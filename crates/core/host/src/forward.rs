@@ -3,24 +3,28 @@
 use crate::{Host, Output, Tap};
 use feederwide_controller::addressee;
 use feederwide_failover::Forward;
-use feederwide_model::{BusId, Instant, Train};
+use feederwide_model::{BusId, HostId, Instant, Port, Train};
 
 impl<T: Tap> Host<T> {
     /// Each standby gets a single copy, so that the leases on the same path are never crowded out.
     pub(crate) fn send_round(
-        &self,
+        &mut self,
         place: usize,
-        to: BusId,
-        forward: Forward,
+        port: Port,
+        host: Option<HostId>,
+        datagram: &[u8],
         now: Instant,
         out: &mut Vec<Output>,
     ) {
         let bus = &self.buses[place];
-        if self.is_in_shard(to, bus.shard) {
+        if !bus.running.as_ref().is_some_and(|running| running.controller.suspects_path(port, now)) {
             return;
         }
+        let forward = Forward { host, datagram: datagram.into() };
         for (host, datagram) in self.failover.forward(bus.config.home, forward, now) {
-            out.push(Output::ToHost { host, train: Train::single(datagram.len()), datagram });
+            let train = Train::single(datagram.len());
+            self.queue.uplink.on_sent(train.wire_bytes(), false, now);
+            out.push(Output::ToHost { host, train, datagram });
         }
     }
 

@@ -13,12 +13,13 @@ use crate::other_hosts::OtherHosts;
 use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
+use crate::uplink::Queue;
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
     Action, Address, Controller, FRAMING, Forecasts, LinkKeys, Origin, Slot, addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
-use feederwide_model::{BusId, HostId, Instant, Measurement};
+use feederwide_model::{BusId, HostId, Instant, Measurement, Train};
 use feederwide_supervisor::{Answer, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,6 +79,7 @@ pub struct Host<T = ()> {
     pub(crate) woke_at: Option<Instant>,
     /// Other hosts' datagrams, which leave with the next review.
     pub(crate) forwards: Vec<Output>,
+    pub(crate) queue: Queue,
     pub(crate) entropy: Entropy,
     /// Room for a controller's actions, kept to save allocations.
     pub(crate) actions: Vec<Action>,
@@ -151,6 +153,7 @@ impl<T: Tap> Host<T> {
             last_step: now,
             woke_at: None,
             forwards: Vec::new(),
+            queue: Queue::default(),
             entropy,
             actions: Vec::new(),
         };
@@ -166,7 +169,11 @@ impl<T: Tap> Host<T> {
         if sender_of(datagram).is_some() {
             let is_of_devices = |(_, slot)| Slot::numbered(slot).is_some_and(is_stored_at_once);
             let forward = self.failover.on_datagram(datagram, is_of_devices, now);
-            self.forwards.extend(forward.and_then(|forward| self.onward(forward)));
+            if let Some(onward) = forward.and_then(|forward| self.onward(forward)) {
+                self.queue.uplink.on_sent(Train::single(datagram.len()).wire_bytes(), false, now);
+                self.forwards.push(onward);
+            }
+            self.failover.take_echoes().for_each(|echo| self.queue.uplink.on_echo(echo, now));
             self.review_due = now;
             return Ok(self.failover.take_origin());
         }
@@ -272,11 +279,13 @@ impl<T: Tap> Host<T> {
         }
         self.share_lost_time(now);
         let now = self.corrected(now);
+        let sender = if self.review_due > now.instant { self.give_uplink_turn(now.instant) } else { None };
         if self.review_due <= now.instant {
             self.review(now, out);
             return true;
         }
-        let voter = self.next_voter().map(|place| self.schedule.take(Task::Controller(place)));
+        let voter =
+            sender.or_else(|| Some(Task::Controller(self.next_voter()?)).map(|it| self.schedule.take(it)));
         let Some(task) = voter.or_else(|| self.schedule.next()) else { return false };
         let timer = match task {
             Task::Start(index) => {
@@ -299,7 +308,8 @@ impl<T: Tap> Host<T> {
     /// When to wake it, if no input comes first.
     pub fn next_timer(&self) -> Option<Instant> {
         let review_due = Some(self.review_due).filter(|&due| due < Instant::NEVER);
-        self.schedule.next_timer().into_iter().chain(review_due).chain(self.reading_due()).min()
+        let turn = self.queue.next_turn(self.last_step.instant);
+        self.schedule.next_timer().into_iter().chain(review_due).chain(turn).chain(self.reading_due()).min()
     }
 
     /// Gives a bus's controller an input, if it is running, and has it polled.

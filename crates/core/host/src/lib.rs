@@ -28,6 +28,7 @@
 //! | `drain` | emptying it for maintenance |
 //! | `orders`, `order_book` | an operator's caps and hand-backs |
 //! | `capping` | putting those caps in devices that nobody is known to drive |
+//! | `uplink` | the queue of all that it sends, behind a slow modem |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copying`, `copies` | which of its records it copies to standbys, and which copies of another host's it takes |
 //! | `disk`, `records` | which writes are durable, and whether the disk works |
@@ -66,9 +67,11 @@ mod schedule;
 mod shard;
 mod starting;
 mod status;
+mod uplink;
 
 pub use config::{BusConfig, Config, FormerLink, FormerSite, Settings};
 pub use feederwide_controller::InnerLinks;
+pub use feederwide_link::UplinkStatus;
 pub use host::Host;
 pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
 pub use order_book::{Demand, Scope, StandingOrder};

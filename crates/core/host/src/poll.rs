@@ -8,8 +8,8 @@ use crate::{Asker, Host, Now, Output, Record, Tap};
 use feederwide_controller::{
     Action, Address, Cause, ERASED_RECORD, EventKind, Hindrance, Order, Slot, Ticket,
 };
-use feederwide_failover::Forward;
-use feederwide_model::{Instant, SessionId, Train};
+use feederwide_link::Transmission;
+use feederwide_model::{Instant, SessionId};
 use feederwide_supervisor::{Output as Supervised, Supervisor};
 
 impl<T: Tap> Host<T> {
@@ -119,13 +119,10 @@ impl<T: Tap> Host<T> {
         match action {
             Action::HandOver(port) => self.hand_over(place, port, now),
             Action::Transmit { port, host, datagram, copies, gap } => {
-                let address = Address { to: bus.config.site.neighbours[port], from };
-                let train = Train { payload_bytes: datagram.len(), copies, gap };
-                if bus.running.as_ref().is_some_and(|running| running.controller.suspects_path(port, now)) {
-                    let forward = Forward { host, datagram: datagram.clone() };
-                    self.send_round(place, address.to, forward, now, out);
-                }
-                out.push(Output::ToBus { address, host, datagram, train });
+                self.transmit(place, port, Transmission { datagram, copies, gap, host }, now, out)
+            }
+            Action::AwaitTurn(port, by) => {
+                self.queue.await_turn(Address { to: bus.config.site.neighbours[port], from }, by)
             }
             Action::Save { ticket, slot, record } => {
                 self.copy(place, slot, &record, now);

@@ -33,11 +33,12 @@ impl<T: Tap> Host<T> {
         for action in actions {
             match action {
                 Action::Transmit { to, datagram, train } => {
-                    out.push(Output::ToHost { host: to, datagram, train })
+                    self.send_message(to, datagram, train, now.instant, out)
                 }
                 Action::Store { shard, key, record } => self.store_copy(shard, key, record, now.instant, out),
             }
         }
+        self.queue_copies(now.instant);
         self.begin_starts(now);
     }
 
@@ -93,6 +94,7 @@ impl<T: Tap> Host<T> {
 
     fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
         self.announce_timing();
+        self.failover.set_uplink_rate(self.queue.uplink.rate_bit_s(now));
         self.disk.check(now);
         self.failover.set_has_working_disk(self.disk.works(now));
         self.failover.set_drained(self.is_drained());

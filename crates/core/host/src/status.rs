@@ -24,6 +24,8 @@ pub struct Status {
     pub held_sessions: Vec<(SessionId, SessionId)>,
     /// With standbys, who runs the shards of its groups.
     pub failover: Option<feederwide_failover::Status>,
+    /// Whether its modem has been found too slow for what it sends.
+    pub uplink: crate::UplinkStatus,
 }
 
 /// A snapshot of one bus whose controller runs here.
@@ -100,6 +102,7 @@ impl<T: Tap> Host<T> {
                 })
                 .collect(),
             failover,
+            uplink: self.queue.uplink.status(now),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! One lane, each way: the newest value, repeated until it is acknowledged.
 
+use crate::turn::RETRY_PATIENCE;
 use feederwide_model::Instant;
 use std::time::Duration;
 
@@ -50,6 +51,12 @@ impl Outbox {
     /// When its latency budget runs out, if it is waiting to be sent.
     pub fn waiting_until(&self, now: Instant) -> Option<Instant> {
         self.due.filter(|due| *due <= now).map(|due| due + self.latency_budget)
+    }
+
+    /// On a link that takes turns: the time that decides its place in the host's queue, if it is to be sent at all.
+    pub fn turn_by(&self, patience: Duration) -> Option<Instant> {
+        let patience = if self.tries == 0 { patience } else { patience + RETRY_PATIENCE };
+        self.due.map(|due| due + patience + self.latency_budget.min(RETRY_PATIENCE))
     }
 
     pub fn acknowledge(&mut self, version: Version) {

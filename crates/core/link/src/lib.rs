@@ -15,6 +15,7 @@
 //! | `pairing`, `remote` | all of that joined, for two incarnations and then for good |
 //! | `direct` | a link inside one process, which needs none of that |
 //! | `link` | a link of either kind |
+//! | `uplink`, `turn` | how fast all of a host's links may send together, and waiting for that |
 
 mod delays;
 mod direct;
@@ -30,6 +31,8 @@ mod pairing;
 mod remote;
 mod replay;
 mod status;
+mod turn;
+mod uplink;
 mod versions;
 mod wire;
 
@@ -44,5 +47,7 @@ pub use link::{Link, Received, Transmission, Update};
 pub use noise::{KeyExchange, KeyReply, KeyRequest};
 pub use origin::Origin;
 pub use status::{Counters, LinkStatus};
+pub use turn::Patience;
+pub use uplink::{Echo, Uplink, UplinkStatus};
 pub use versions::{WIRE_VERSION, WireVersions};
 pub use wire::{Address, FRAMING, MAX_VALUE_BYTES, addressee, version_of};

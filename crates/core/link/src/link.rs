@@ -2,7 +2,7 @@
 
 use crate::direct::Direct;
 use crate::remote::Remote;
-use crate::{Address, Identity, Lane, LinkKeys, LinkStatus, OneWayDelay};
+use crate::{Address, Identity, Lane, LinkKeys, LinkStatus, OneWayDelay, Patience};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::time::Duration;
 
@@ -235,6 +235,29 @@ impl Link {
         match &mut self.end {
             End::Remote(remote) => remote.poll(now),
             End::Direct(_) => None,
+        }
+    }
+
+    /// Has it send only in its turns on the host's uplink, or with `None` whenever it likes.
+    pub fn set_patience(&mut self, patience: Option<&'static Patience>) {
+        if let End::Remote(remote) = &mut self.end {
+            remote.patience = patience;
+        }
+    }
+
+    /// After a [`poll`](Self::poll): the time by which it wants a turn, if that is news. It sends nothing until it gets one.
+    #[inline]
+    pub fn ask_for_turn(&mut self, now: Instant) -> Option<Instant> {
+        match &mut self.end {
+            End::Remote(remote) => remote.ask_for_turn(now),
+            End::Direct(_) => None,
+        }
+    }
+
+    /// Lets the next poll send one train.
+    pub fn give_turn(&mut self) {
+        if let End::Remote(remote) = &mut self.end {
+            remote.give_turn();
         }
     }
 

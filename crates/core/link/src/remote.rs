@@ -6,6 +6,7 @@ use crate::lane::{LANES, Lane, Outbox};
 use crate::origin::Origin;
 use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::Pairing;
+use crate::turn::{Patience, Turn};
 use crate::wire::{Address, Data, Envelope, Hello, Kind, MAX_VALUE_BYTES, Purpose, Value};
 use crate::{Counters, LinkStatus, OneWayDelay, Received, Transmission};
 use feederwide_model::timings::{LINK_HEARTBEAT, SILENCE};
@@ -41,6 +42,9 @@ pub(crate) struct Remote {
     address: Address,
     rate: Rate,
     pub least_latency_budget: Duration,
+    /// If it takes turns with the host's other links.
+    pub patience: Option<&'static Patience>,
+    turn: Turn,
     wake: Instant,
     /// When the last train will have left.
     free_at: Instant,
@@ -70,6 +74,8 @@ impl Remote {
             address,
             rate: Rate(rate_bit_s),
             least_latency_budget: Duration::ZERO,
+            patience: None,
+            turn: Turn::Unasked,
             wake: now,
             free_at: now,
             steady_from: now,
@@ -248,11 +254,28 @@ impl Remote {
     }
 
     pub fn wake(&self) -> Instant {
-        self.wake
+        if matches!(self.turn, Turn::Asked(_)) { Instant::NEVER } else { self.wake }
+    }
+
+    pub fn ask_for_turn(&mut self, now: Instant) -> Option<Instant> {
+        let patience = self.patience.filter(|_| self.wake <= now)?;
+        let values_by = self.outboxes.iter().zip(patience).filter_map(|(outbox, &it)| outbox.turn_by(it));
+        let pairing = self.pairing.as_ref().filter(|_| self.handshake.is_mutual());
+        let data_by = pairing.map(|it| values_by.chain(prod_due(it)).fold(it.bare_due, Instant::min));
+        let by = data_by.into_iter().chain(self.hello_due()).min()?;
+        if matches!(self.turn, Turn::Asked(asked) if asked <= by) {
+            return None;
+        }
+        self.turn = Turn::Asked(by);
+        Some(by)
+    }
+
+    pub fn give_turn(&mut self) {
+        self.turn = Turn::Given;
     }
 
     fn notice_stall(&mut self, now: Instant) {
-        if now > self.wake + STALL {
+        if now > self.wake + STALL && self.turn == Turn::Unasked {
             self.steady_from = now + SETTLING_TIME;
         }
     }
@@ -278,10 +301,14 @@ impl Remote {
     }
 
     pub fn poll(&mut self, now: Instant) -> Option<Transmission> {
-        if now < self.wake {
+        if self.patience.is_some() && self.turn != Turn::Given {
             return None;
         }
         self.notice_stall(now);
+        self.turn = Turn::Unasked;
+        if now < self.wake {
+            return None;
+        }
         let hello_is_due = self.hello_due().is_some_and(|due| due <= now);
         let (datagram, copies, host) = if hello_is_due {
             let (datagram, host) = self.next_hello(now);
@@ -291,7 +318,7 @@ impl Remote {
             (datagram, copies, self.pairing.as_ref().map(|pairing| pairing.host))
         };
         let gap = self.rate.gap(datagram.len());
-        let copies = copies.min(pacing::most_copies(gap));
+        let copies = copies.min(if self.patience.is_some() { 2 } else { pacing::most_copies(gap) });
         assert!(datagram.len() <= MAX_PAYLOAD_BYTES, "a datagram is never fragmented");
         assert!(copies >= 1, "what counts as sent is sent");
         self.free_at = now + self.rate.occupancy(gap, copies);
@@ -318,7 +345,10 @@ impl Remote {
             let gap = self.rate.gap(value_bytes + Data::TYPICAL_OVERHEAD_BYTES);
             pacing::copies(&pairing.delays, latency_budget.max(self.least_latency_budget), gap)
         };
-        let waiting = (0..LANES).filter_map(|lane| Some((self.outboxes[lane].waiting_until(now)?, lane)));
+        let waiting = self.outboxes.iter().zip(0..).filter_map(|(outbox, lane)| {
+            let until = outbox.waiting_until(now)?;
+            Some((self.patience.and_then(|patience| outbox.turn_by(patience[lane])).unwrap_or(until), lane))
+        });
         let Some((_, lane)) = waiting.min() else {
             let is_prod = prod_due(pairing).is_some_and(|due| due <= now);
             if is_prod {

@@ -100,6 +100,9 @@ pub struct NodeStatus {
     pub failover: Option<FailoverStatus>,
     /// Its traffic.
     pub datagrams: WireCounters,
+    /// Whether its modem has been too slow for that. Older releases do not say.
+    #[serde(default)]
+    pub uplink: feederwide_host::UplinkStatus,
     /// Whether its writes become durable within 3 s. If not, it hands its buses to a standby.
     pub has_working_disk: bool,
     /// Its disk.

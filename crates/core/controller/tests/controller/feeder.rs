@@ -386,7 +386,11 @@ impl Feeder {
                 bus.following = if let Order::Apply { session, .. } = order { Some(session) } else { None };
                 bus.controller.on_done(ticket)
             }
-            Action::Shed(_) | Action::Allow(_) | Action::ProbeDevices | Action::HandOver(_) => {}
+            Action::Shed(_)
+            | Action::Allow(_)
+            | Action::ProbeDevices
+            | Action::HandOver(_)
+            | Action::AwaitTurn(..) => {}
             Action::Report(event) => {
                 let mut held = bus.forecasts();
                 if held.note_report(&event) {

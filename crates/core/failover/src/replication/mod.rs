@@ -117,6 +117,21 @@ mod tests {
     }
 
     #[test]
+    fn a_host_that_acknowledges_nothing_is_sent_only_a_window_again() {
+        let (mut outbox, at) = (Outbox::default(), |s| NOW + Duration::from_secs(s));
+        let fragments = fragments_of(&mut Stream::new(HostId(0), Epoch(1)), (BusId(1), 0), noise(1, 15_000));
+        fragments.into_iter().for_each(|fragment| outbox.push(fragment));
+        let send = |outbox: &mut Outbox, s| {
+            let batches = std::iter::repeat_with(|| outbox.next_batch(1000, WIRE_VERSION, at(s)));
+            Vec::from_iter(batches.take_while(|(_, it)| !it.is_empty()).map(|(number, _)| number))
+        };
+        let [first, again] = [0, 3].map(|s| send(&mut outbox, s));
+        assert_eq!((first.len(), again.len(), outbox.is_ready()), (20, 4, false));
+        outbox.acknowledge(again[0]);
+        assert_eq!(send(&mut outbox, 4).len(), 16);
+    }
+
+    #[test]
     fn votes_that_differ_only_in_their_numbers_take_under_a_byte_each() {
         let mut stream = Stream::new(HostId(0), Epoch(1));
         let [_, second] = [1, 2].map(|slot| {

@@ -12,6 +12,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(3);
 /// Its acknowledgement counts for this long all the same, because a round trip can take longer than [`RETRY_AFTER`].
 const FORGET_AFTER: Duration = Duration::from_secs(6);
 
+/// No more batches than this are under way to a host that has let one become overdue, and acknowledged none since.
+const WINDOW: usize = 4;
+
 /// Fragments are known by the numbers under which they were queued.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Outbox {
@@ -23,6 +26,8 @@ pub(crate) struct Outbox {
     overdue: VecDeque<Batch>,
     batches_sent: u32,
     queued: u64,
+    /// When the newest batch left that has been acknowledged.
+    delivered_at: Instant,
 }
 
 #[derive(Clone, Debug)]
@@ -49,8 +54,13 @@ impl Outbox {
         *self = Self { batches_sent: self.batches_sent, ..Self::default() };
     }
 
-    pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
+    /// Whether it has fragments to send, and the window has room for them.
+    pub fn is_ready(&self) -> bool {
+        !self.unsent.is_empty() && !self.is_window_full()
+    }
+
+    fn is_window_full(&self) -> bool {
+        self.in_flight.len() >= WINDOW && self.overdue.back().is_some_and(|it| it.sent_at > self.delivered_at)
     }
 
     pub fn backlog(&self, shard: HostId) -> usize {
@@ -74,7 +84,7 @@ impl Outbox {
         }
         while self.overdue.pop_front_if(|batch| batch.sent_at + FORGET_AFTER <= now).is_some() {}
         let (mut numbers, mut fragments) = (Vec::new(), Vec::new());
-        while let Some(&number) = self.unsent.first() {
+        while let Some(&number) = self.unsent.first().filter(|_| !self.is_window_full()) {
             if let Some(fragment) = self.fragments.get(&number) {
                 let Some(left) = room.checked_sub(encode(fragment, version).len()) else { break };
                 room = left;
@@ -96,6 +106,7 @@ impl Outbox {
             batches.iter().position(|batch| batch.number == number).and_then(|place| batches.remove(place))
         };
         if let Some(batch) = take(&mut self.in_flight).or_else(|| take(&mut self.overdue)) {
+            self.delivered_at = self.delivered_at.max(batch.sent_at);
             batch.fragments.iter().for_each(|number| _ = self.fragments.remove(number));
         }
     }

@@ -5,4 +5,5 @@ mod hostile;
 mod pacing;
 mod pair;
 mod rivals;
+mod uplink;
 mod versions;

@@ -84,8 +84,10 @@ impl Engine {
             reason: buses
                 .into_iter()
                 .find_map(|bus| bus.controller.reason)
-                .map(|reason| self.load.explain(reason, clock::now())),
+                .map(|reason| self.load.explain(reason, clock::now()))
+                .map(|reason| host.uplink.explain(reason)),
             failover: host.failover,
+            uplink: host.uplink,
             datagrams: self.wire.counters,
             has_working_disk: host.has_working_disk,
             store: self.store.counters(),

@@ -37,6 +37,7 @@ pub(super) fn render(
         page.powers(buses);
     }
     page.links(node, buses, details);
+    page.uplink(node.uplink);
     page.datagrams(node.datagrams, buses);
     if let Some(failover) = &node.failover {
         page.failover(failover);
@@ -200,6 +201,21 @@ impl Page {
         let tolerated = status.failures_tolerated();
         self.count("failures_tolerated", "How many more hosts may fail near this one", tolerated);
         self.counter("takeovers", "The times that this node started another host's shard", status.takeovers);
+    }
+
+    fn uplink(&mut self, uplink: feederwide_host::UplinkStatus) {
+        let limit = uplink.limit_bit_s.map(|bit_s| bit_s as f64 / 8.0);
+        self.gauge(
+            "uplink_limit_bytes_per_second",
+            "The rate that it keeps to, if it has found a limit",
+            limit,
+        );
+        self.gauge(
+            "uplink_queue_seconds",
+            "How long datagrams have lately waited in its modem",
+            uplink.queue_s,
+        );
+        self.counter("uplink_queues", "How often it has slowed down for a queue in its modem", uplink.queues);
     }
 
     fn datagrams(&mut self, wire: WireCounters, buses: &[BusStatus]) {

@@ -427,6 +427,13 @@ components:
         ready: { type: boolean, description: "No bus is still joining, and no former copy of the node can still be writing to its devices." }
         epoch: { type: integer, description: "Of two copies of a node, the neighbours accept the one with the higher epoch." }
         has_working_disk: { type: boolean, description: Its writes become durable within 3 s. }
+        uplink:
+          type: object
+          required: [limit_bit_s, queue_s, queues]
+          properties:
+            limit_bit_s: { type: [integer, "null"], description: "The rate that it keeps to, if it has found its modem to be slower than what it sends." }
+            queue_s: { type: [number, "null"], description: "How long datagrams waited in the modem when they last did, if that was in the last 5 minutes." }
+            queues: { type: integer, description: How often it has slowed down for such a queue. }
         has_seen_second_copy: { type: boolean, description: A second copy of this node has been running at the same time as this process. }
         session: { type: integer, description: The newest session of which any bus has a forecast. }
         oldest_session: { type: integer, description: The newest session of which every bus has one. }

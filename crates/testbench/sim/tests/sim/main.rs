@@ -24,6 +24,7 @@ mod kept;
 mod lookahead;
 mod marks;
 mod meters;
+mod modems;
 mod obedience;
 mod orders;
 mod parts;
