@@ -104,6 +104,8 @@ pub struct Failover {
     wake: Instant,
     /// It is not [quiet] before this.
     busy_until: Instant,
+    /// Whether it was at the last poll, and has had nothing but bare beats since.
+    is_resting: bool,
     stores: Vec<Action>,
     notes: Vec<(HostId, Vec<u8>)>,
     pub(crate) deposit: Pieces,
@@ -138,6 +140,7 @@ impl Failover {
             boot_epoch: clock_epoch,
             wake: now,
             busy_until: now,
+            is_resting: false,
             stores: Vec::new(),
             notes: Vec::new(),
             deposit: Pieces::new(),
@@ -260,6 +263,7 @@ impl Failover {
         now: Instant,
     ) -> Option<Forward> {
         self.notice_stall(now);
+        self.is_resting &= wire::is_beat(datagram) && now < self.wake;
         let place =
             wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
         match place.and_then(|place| Some((place, self.peers[place].open(datagram)?))) {
@@ -486,6 +490,7 @@ impl Failover {
         self.peers.iter_mut().for_each(|peer| peer.send_deposits(&self.deposit, now));
         self.seats.iter_mut().for_each(|seat| seat.relay_copies(&mut self.peers, now));
         let is_quiet = self.is_quiet(now);
+        self.is_resting = is_quiet;
         if !is_quiet {
             self.peers.iter_mut().for_each(Peer::end_quiet);
         }
@@ -499,6 +504,11 @@ impl Failover {
             .min()
             .unwrap_or(Instant::NEVER);
         self.wake
+    }
+
+    /// Whether the datagrams since the last poll have only renewed leases that had time to spare. Then they need no poll.
+    pub fn is_resting(&self) -> bool {
+        self.is_resting && self.peers.iter().all(|peer| self.wake <= peer.due(self.pace))
     }
 
     /// Whether it holds its own shard's lease with time to spare, claims no other, and hears every host.
@@ -534,6 +544,7 @@ impl Failover {
         let arrival = peer.receive(message, self.own.nonce, now);
         let origin = Origin { host: peer.host, is_fresh: arrival != Arrival::Stale };
         self.origin = (arrival != Arrival::Overtaken).then_some(origin);
+        self.is_resting &= arrival == Arrival::Newest && message.copies.is_empty() && message.acks.is_empty();
         if arrival == Arrival::First {
             peer.outbox.clear();
             peer.deposits.begin_anew();

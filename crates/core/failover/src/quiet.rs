@@ -12,6 +12,9 @@ use std::time::Duration;
 const STEP_US: u64 = 200_000;
 const OTHER_MEMBERS: u64 = 6;
 
+/// It asks so many together, and so wakes less often. The fourth newest stamp, which counts after a loss, is no older for that.
+const AT_ONCE: u64 = 2;
+
 /// The time between two messages of a quiet host to another.
 pub(crate) const HEARTBEAT: Duration = Duration::from_micros(OTHER_MEMBERS * STEP_US);
 
@@ -33,7 +36,8 @@ pub(crate) fn is_allowed(group: &Group) -> bool {
 
 /// When the home of this group next writes to a `host`. One that is only in its other groups shares the last member's turn.
 pub(crate) fn next_turn(group: &Group, host: HostId, now: Instant) -> Instant {
-    let phase_us = STEP_US * group.members().position(|member| member == host).unwrap_or(0) as u64;
+    let turn = group.members().position(|member| member == host).unwrap_or(0) as u64;
+    let phase_us = STEP_US * AT_ONCE * (turn % OTHER_MEMBERS / AT_ONCE);
     let period_us = OTHER_MEMBERS * STEP_US;
     now + Duration::from_micros(period_us - (now.as_micros() + phase_us) % period_us)
 }

@@ -2,7 +2,8 @@
 
 use crate::{Output, Record};
 use feederwide_controller::Slot;
-use feederwide_model::{BusId, Instant};
+use feederwide_model::timings::PERIOD;
+use feederwide_model::{BusId, Instant, SessionId};
 use std::time::Duration;
 
 /// A disk that is full, hung or slower than this does not work. Every hop of a vote waits for a write, so a session
@@ -11,6 +12,10 @@ const LONGEST_SYNC: Duration = Duration::from_secs(3);
 
 /// An idle disk is tried this often, so that one which fails between sessions is found before the next.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// While sessions keep to a period and the next is further off than the second span, a trial can wait for the first.
+const RARE_TRIAL_INTERVAL: Duration = Duration::from_secs(60);
+const SESSION_IS_NEAR: Duration = Duration::from_secs(40);
 
 /// Writes are numbered from 1, in the order of their outputs.
 #[derive(Debug, Default)]
@@ -21,6 +26,10 @@ pub(crate) struct Disk {
     timed: Option<(u64, Instant)>,
     has_stalled: bool,
     written_at: Instant,
+    /// The newest session, when it was first heard of, and how long after the one before.
+    session: SessionId,
+    session_at: Option<Instant>,
+    period: Duration,
 }
 
 impl Disk {
@@ -57,8 +66,39 @@ impl Disk {
         !self.has_stalled && self.timed.is_none_or(|(_, since)| now - since <= LONGEST_SYNC)
     }
 
+    /// Takes a running controller's newest session.
+    pub fn note_session(&mut self, session: SessionId, now: Instant) {
+        if session != self.session {
+            self.period = self.session_at.map_or(Duration::ZERO, |before| (now - before).min(PERIOD));
+            (self.session, self.session_at) = (session, Some(now));
+        }
+    }
+
     /// Whether to write something, only to see how long that takes.
     pub fn needs_trial(&self, now: Instant) -> bool {
-        self.timed.is_none() && (self.has_stalled || now - self.written_at > TRIAL_INTERVAL)
+        let is_far = self.session_at.is_some_and(|at| now + SESSION_IS_NEAR < at + self.period);
+        let interval = if is_far { RARE_TRIAL_INTERVAL } else { TRIAL_INTERVAL };
+        self.timed.is_none() && (self.has_stalled || now - self.written_at > interval)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_idle_disk_is_tried_often_only_while_a_session_may_be_near() {
+        let (mut disk, mut trials) = (Disk::default(), Vec::new());
+        for second in 0..700 {
+            let now = Instant::default() + Duration::from_secs(second);
+            disk.note_session(SessionId(1 + u128::from(second >= 300)), now);
+            if disk.needs_trial(now) {
+                let write = disk.write(BusId(1), Slot::Forecasts, Record::default(), now, &mut Vec::new());
+                disk.on_synced(write, now);
+                trials.push(second);
+            }
+        }
+        let count = |from, to| trials.iter().filter(|&second| (from..to).contains(second)).count();
+        assert_eq!([count(0, 300), count(300, 560), count(560, 700)], [27, 4, 13]);
     }
 }

@@ -174,7 +174,9 @@ impl<T: Tap> Host<T> {
                 self.forwards.push(onward);
             }
             self.failover.take_echoes().for_each(|echo| self.queue.uplink.on_echo(echo, now));
-            self.review_due = now;
+            if !self.failover.is_resting() || self.shards.iter().any(|it| !it.awaiting_lease.is_empty()) {
+                self.review_due = now;
+            }
             return Ok(self.failover.take_origin());
         }
         let Address { to, from } = addressee(datagram).ok_or(Refusal::Stray)?;

@@ -98,6 +98,10 @@ impl<T: Tap> Host<T> {
         self.disk.check(now);
         self.failover.set_has_working_disk(self.disk.works(now));
         self.failover.set_drained(self.is_drained());
+        let own = self.shards.iter().find(|shard| shard.home == self.number);
+        if let Some(running) = own.and_then(|shard| self.buses[*shard.places.first()?].running.as_ref()) {
+            self.disk.note_session(running.controller.session(), now);
+        }
         if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial(now)) {
             bus.write_held(&mut self.disk, now, out);
         }
