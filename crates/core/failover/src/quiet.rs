@@ -1,7 +1,7 @@
 //! Fewer heartbeats between sessions, under the same lease. `journal/quiet-leases.md` has the measurements.
 //!
-//! A lease runs from the newest stamp that three of the six other members have granted. If a host asks one after another, at
-//! even steps, the third newest stamp is never more than three steps old. So it can ask each less often than it must
+//! A lease runs from the newest stamp that three of the six other members have granted. If a host asks them in turn, one for
+//! each step, the fourth newest stamp is never more than four steps old. So it can ask each less often than it must
 //! when it asks all at once. That leaves less for lost datagrams, so it is done only while all is well.
 
 use crate::Group;
