@@ -216,7 +216,10 @@ fn an_epoch_that_is_chosen_twice_keeps_no_standby_from_granting() {
 #[test]
 #[should_panic(expected = "was in doubt without having voted")]
 fn known_issue_a_restart_beside_a_paused_host_and_a_switch_leaves_doubt() {
-    assert_recovers("stop-in-a-switch", with_standbys(70, Profile::Bursty, 3, 57107619));
+    // About one seed in four has the timing for it.
+    for seed in 57107619..57107649 {
+        assert_recovers("stop-in-a-switch", with_standbys(70, Profile::Bursty, 3, seed));
+    }
 }
 
 /// Bus 2 is rewired twice while its inverter is silent.
