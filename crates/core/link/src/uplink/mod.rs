@@ -155,31 +155,43 @@ impl Uplink {
             self.free_at = self.free_at.min(now);
             self.cautious_until = None;
         }
-        self.ledbat(echo, sign, now);
+        match sign {
+            Sign::Clear => self.rise(echo.sent_at, now),
+            Sign::Queue(_) => self.fall(now),
+            Sign::Unsure => {}
+        }
     }
 
-    /// LEDBAT, as a rate: once a round, it adds in proportion to the room below a target delay, or takes a share off above it.
-    fn ledbat(&mut self, echo: Echo, sign: Sign, now: Instant) {
-        const TARGET_S: f64 = 0.15;
-        const DATAGRAM_BYTES: f64 = 1200.0;
-        let is_new_round = echo.sent_at >= self.changed_at + SHORTEST_ROUND;
-        if sign == Sign::Clear {
-            self.clear_at = self.clear_at.max(echo.sent_at);
-            if is_new_round && std::mem::take(&mut self.has_held_back) {
-                self.limit = self.limit.map(|limit| limit + DATAGRAM_BYTES / SHORTEST_ROUND.as_secs_f64());
-                self.changed_at = now;
-            }
+    fn rise(&mut self, sent_at: Instant, now: Instant) {
+        self.clear_at = self.clear_at.max(sent_at);
+        if sent_at >= self.changed_at + SHORTEST_ROUND && std::mem::take(&mut self.has_held_back) {
+            let greatest = GREATEST_RISES[usize::from(self.limit > Some(2.0 * self.delivered))];
+            let gain = 1.0 + (FIRST_RISE * 2_f64.powi(self.rises)).min(greatest);
+            self.limit = self.limit.map(|limit| limit * gain).filter(|&limit| limit < GREATEST_RATE);
+            (self.changed_at, self.rises) = (now, self.rises.saturating_add(1));
+        }
+    }
+
+    fn fall(&mut self, now: Instant) {
+        let since = self.clear_at.max(self.last_queue.map_or(Instant::default(), |(at, _)| at));
+        let heard = self.paths.values().filter(|path| path.is_heard(now)).count();
+        let lasting = self.paths.values().filter(|path| path.queued * heard >= PATHS_THAT_AGREE);
+        let queues = lasting.filter_map(|path| path.queue.filter(|&(at, _)| at > since));
+        if queues.clone().count() < heard.min(PATHS_THAT_AGREE) {
             return;
         }
-        let since = self.clear_at.max(self.changed_at);
-        let queues = self.paths.values().filter_map(|path| path.queue.filter(|&(at, _)| at > since));
-        let heard = self.paths.values().filter(|path| path.is_heard(now)).count();
-        let is_agreed = queues.clone().count() >= heard.min(PATHS_THAT_AGREE);
-        let Some((at, queue)) = queues.min_by_key(|&(_, queue)| queue).filter(|_| is_agreed) else { return };
-        let former = self.limit.unwrap_or_else(|| self.ledger.rate_that_queues(at, queue));
-        let share = (1.0 - 0.25 * (queue.as_secs_f64() / TARGET_S - 1.0)).max(0.5);
-        (self.limit, self.cautious_until) = (Some((share * former).max(LEAST_RATE)), None);
-        (self.changed_at, self.last_queue, self.queues) = (now, Some((now, queue)), self.queues + 1);
+        // Whatever else has delayed them, the fastest has the least of it.
+        let rates = queues.map(|(at, queue)| (self.ledger.rate_that_queues(at, queue), at, queue));
+        let Some((delivered, at, queue)) = rates.max_by(|one, other| one.0.total_cmp(&other.0)) else {
+            return;
+        };
+        let former = self.limit.unwrap_or(GREATEST_RATE);
+        let limit = (SHARE_OF_DELIVERED * delivered).min(SHARE_OF_FORMER * former).max(LEAST_RATE);
+        let free_at = at + queue + time_for(self.ledger.bytes_between(at, now), limit);
+        self.free_at = free_at.min(now + LONGEST_DEBT);
+        (self.limit, self.rises, self.cautious_until) = (Some(limit), 0, None);
+        (self.delivered, self.changed_at) = (delivered, self.free_at.max(now));
+        (self.last_queue, self.queues) = (Some((self.changed_at, queue)), self.queues + 1);
     }
 
     /// Forgets the paths to hosts that are no longer `members` of its groups.
