@@ -44,9 +44,8 @@ pub fn aim_mw(task: Task, scales: &Scales, window: Window) -> f64 {
 /// What the proof needs beyond the bound of a `window`.
 pub fn allowance_mw(task: Task, window: Window) -> f64 {
     let tolerance = Limit::Current.tolerance() * rating(task);
-    let swing = task.spread.of(&Leg::BALANCED, Limit::Current);
-    let swing =
-        if task.spread.marks_afterwards { Room::with_cheap_allowance(swing, tolerance) } else { swing };
+    let swing = task.spread.inset_of(&Leg::BALANCED, Limit::Current);
+    let swing = Room::with_worthwhile_allowance(task.site, task.spread, swing, tolerance);
     Room::allowance(swing, tolerance) * window.mw_per_pu
 }
 

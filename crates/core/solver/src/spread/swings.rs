@@ -100,7 +100,8 @@ impl Swings<'_> {
             let growths = reached(phase, other).map(|at| at.magnitude() - current[phase].norm());
             other_way[phase] = growths.into_iter().fold(0.0, f64::max) as f32;
         }
-        (overshoot.0 + overshoot.1 <= 0.0).then_some(Window { bound, mw_per_pu, other_way })
+        let width_pu = -(overshoot.0 + overshoot.1) as f32;
+        (width_pu >= 0.0).then_some(Window { bound, mw_per_pu, other_way, width_pu })
     }
 
     fn current_corner(&self, phase: usize, direction: Complex) -> Complex {

@@ -5,12 +5,9 @@ use crate::Kind;
 use feederwide_model::{BusId, Session};
 use std::collections::BTreeSet;
 
-/// The unbalanced buses that can have only the marks of their votes: those that had not heard of the commit by `due_s`, and those
+/// The buses that can have only the marks of their votes: those that had not heard of the commit by `due_s`, and those
 /// at or beyond one that stopped or started between its vote and that news.
 pub fn unnarrowed(history: &History, session: Session, due_s: f64) -> BTreeSet<BusId> {
-    if history.case.sites()[history.tree.centre].wiring.is_none() {
-        return BTreeSet::new();
-    }
     let voted =
         history.first_where(session, |event| event.kind == Kind::Converged && event.candidate.is_some());
     let heard = history.first_where(session, |event| matches!(event.kind, Kind::Release | Kind::Apply));

@@ -255,6 +255,19 @@ fn a_rating_gets_its_room_although_that_needs_a_greater_current() {
     }
 }
 
+/// The load's range takes all but a twentieth of what the line can carry both ways, which is less than the proof's allowance.
+#[test]
+fn a_narrow_window_is_kept_and_costs_no_time() {
+    let case = feeder(
+        "0,,,,,1,1\n1,0,0.17,0.11,0.06,0.94,1.06",
+        "0,1,flex,114,0,200,100,0\n1,1,solar,150,0,-15,10,0",
+        "0,,180,0,,\n1,,7,4.5,,\n1,0,-113.6,,-113.6,0\n1,1,136,,0,136",
+    );
+    let Trial { summary, record, .. } = passed(&case, &losing(0, 2));
+    assert_safe(&case, &record, [-0.1136, 0.0]);
+    assert!(summary.sessions[2].decided_s < Some(5.0), "{:?}", summary.sessions);
+}
+
 /// If the plant stops, the line must carry the load alone. So that must draw less, although the line then exports more.
 #[test]
 fn so_does_one_of_an_unbalanced_feeder_that_could_import_too_much() {
