@@ -41,6 +41,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Votes that are cast before the news has come](stale-votes.md): a bound that bears stale prices, the empty network, and frozen subtrees.
 - [When wasting power pays](paid-losses.md): why the iteration cycled on unbalanced feeders whose losses earn money, and attempts at a lower bound there.
 - [Ranges](ranges.md): proving all that a device without a setpoint may do, and when a commit is marked instead.
+- [Marks](marks.md): letting the commit work them out, and the room of a rating whose flow can reverse.
 
 ## When the forecast is wrong
 - [Weather](weather.md): volt-var curves, the width of the margin, and shedding overloads.

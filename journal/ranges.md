@@ -1,7 +1,7 @@
 # A device that cannot be commanded is a range
 
 The limits are proved for everything from 0 to a left-out device's preferred power, and for any setpoint that it may still hold. The other devices make room for that, and the cost is held against an optimum that keeps the same room.
-[Room at any price](#room-at-any-price) has that design, [a later section](#credit-for-room-that-nothing-needed) the ways in which its cost was wrong, and [the next](#ranges-from-physical-facts) what a range is made of. [The last](#insisting-on-room) says when room is given up. The first sections describe two earlier ones, which gave the room up when it cost too much: the first after 35 s, and the second at once.
+[Room at any price](#room-at-any-price) has that design, [a later section](#credit-for-room-that-nothing-needed) the ways in which its cost was wrong, and [the next](#ranges-from-physical-facts) what a range is made of. [The last](#insisting-on-room) says when room is given up. [Marks](marks.md) has what came after. The first sections describe two earlier ones, which gave the room up when it cost too much: the first after 35 s, and the second at once.
 
 ## The problem
 
