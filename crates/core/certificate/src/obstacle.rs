@@ -21,9 +21,15 @@ pub enum Obstacle {
     /// A setpoint is outside its device's range or circle.
     #[error("a setpoint is outside its device's range")]
     DeviceRange,
+    /// The proof holds at the expected point, but not for all that the left-out devices may do.
+    #[error("what the devices that are out of reach may do is too wide for any proof")]
+    WideRanges,
     /// A bus's iterate is too far from the true AC state.
     #[error("the iteration has not converged")]
     Residual,
+    /// An unbalanced tree has no lower bound at its prices.
+    #[error("the cost is not proved to be within 1% of the optimum, since no lower bound was found")]
+    NoLowerBound,
     /// The cost is not proved to be close enough to the optimum.
     #[error("the cost is not proved to be within 1% of the optimum")]
     CostGap,

@@ -29,6 +29,17 @@ impl RangeHalf {
         if own.ranges.is_empty() && own.spread.is_none() && !has_heard_one {
             return Ok(None);
         }
+        let for_ranges =
+            |obstacle| if obstacle == Obstacle::Residual { Obstacle::WideRanges } else { obstacle };
+        Self::prove_apart(own, main, heard, towards).map_err(for_ranges)
+    }
+
+    fn prove_apart(
+        own: &Frozen,
+        main: &Downstream,
+        heard: &[(Port, Summary)],
+        towards: Option<Port>,
+    ) -> Result<Option<Self>, Obstacle> {
         let (rest, upstream) = Self::gather(own, heard).ok_or(Obstacle::Residual)?;
         // What flows on from here is still as the solver estimates it.
         let mut own = *own;

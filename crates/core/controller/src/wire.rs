@@ -77,10 +77,6 @@ layout! {
 
     enum Hindrance { 0 NoLease, 1 HeldOver, 2 NoDriver };
 
-    enum Obstacle {
-        0 VoltageHigh, 1 VoltageLow, 2 Current, 3 DeviceRange, 4 Residual, 5 CostGap, 6 Inexact { line, is_unrated },
-    };
-
     enum Verdict { 0 Proposed(proposal), 1 Refused(refusal) };
 
     struct Proposal { commit, tree, chosen, machine, is_for_relay };
@@ -130,6 +126,38 @@ impl Layout<Lanes> for Reason<Objection> {
             7 => Self::OutOfTime,
             8 => Self::OutOfTouch,
             9 if input.version > 6 => Self::Unsaved(input.take()?),
+            _ => return None,
+        })
+    }
+}
+
+/// Version 6 lacks the last two, and gets the nearest that it has.
+impl Layout<Lanes> for Obstacle {
+    fn put(&self, out: &mut Writer) {
+        match *self {
+            Self::VoltageHigh => out.put(&0_u8),
+            Self::VoltageLow => out.put(&1_u8),
+            Self::Current => out.put(&2_u8),
+            Self::DeviceRange => out.put(&3_u8),
+            Self::WideRanges if out.version > 6 => out.put(&7_u8),
+            Self::NoLowerBound if out.version > 6 => out.put(&8_u8),
+            Self::Residual | Self::WideRanges => out.put(&4_u8),
+            Self::CostGap | Self::NoLowerBound => out.put(&5_u8),
+            Self::Inexact { line, is_unrated } => out.put(&(6_u8, (line, is_unrated))),
+        }
+    }
+
+    fn take(input: &mut Reader) -> Option<Self> {
+        Some(match input.take::<u8>()? {
+            0 => Self::VoltageHigh,
+            1 => Self::VoltageLow,
+            2 => Self::Current,
+            3 => Self::DeviceRange,
+            4 => Self::Residual,
+            5 => Self::CostGap,
+            6 => Self::Inexact { line: input.take()?, is_unrated: input.take()? },
+            7 if input.version > 6 => Self::WideRanges,
+            8 if input.version > 6 => Self::NoLowerBound,
             _ => return None,
         })
     }

@@ -4,7 +4,7 @@ use crate::frozen_tree::FrozenTree;
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
 use feederwide_certificate::Narrowed;
-use feederwide_certificate::unbalanced::{Outlook, outlook_of_centre, summarise_with_outlook};
+use feederwide_certificate::unbalanced::{Outlook, judge, summarise_with_outlook};
 use feederwide_model::{BusId, Declaration, Limit, Port, Power};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -17,8 +17,8 @@ type Excesses = BTreeMap<(BusId, Limit), u16>;
 impl FrozenTree {
     fn outlook(&self, bus: usize, towards: Option<Port>) -> Outlook {
         let outlook = self.vote(bus, towards, |own, heard| match towards {
-            Some(port) => summarise_with_outlook(own, heard, port).map(|(_, outlook)| outlook),
-            None => Ok(outlook_of_centre(own, heard).unwrap()),
+            Some(port) => Ok(summarise_with_outlook(own, heard, port).unwrap().1),
+            None => Ok(judge(own, heard).1.unwrap()),
         });
         outlook.unwrap()
     }

@@ -12,6 +12,7 @@ pub(crate) mod timetable;
 pub(crate) use time_left::TimeLeft;
 
 use crate::voting::Failing;
+use feederwide_certificate::Finding;
 use feederwide_model::{Advice, Approach, Instant, LATE, Port, RoomPrice, Site};
 use guesses::Attempt;
 use inexact::Inexact;
@@ -199,8 +200,12 @@ impl Strategy {
 
     /// Takes what has failed the last attempt to vote, in a solver that `is_insistent` and runs at this `time_scale`.
     pub fn set_failing(&mut self, failing: Failing, is_insistent: bool, time_scale: u32, now: Instant) {
-        self.shortfall.set_failing(failing.origins);
-        let settling = self.time.settling().filter(|_| failing.is_inexact && is_insistent);
+        let is_inexact = failing.has_ranges && matches!(failing.finding, Some(Finding::Inexact { .. }));
+        self.shortfall.set_failing(match failing.finding {
+            Some(Finding::Limit { for_ranges, .. }) => for_ranges,
+            _ => Vec::new(),
+        });
+        let settling = self.time.settling().filter(|_| is_inexact && is_insistent);
         self.inexact.follow(settling.map(|time| time.max(INSISTING / time_scale).max(LEAST_INSISTING)), now);
     }
 

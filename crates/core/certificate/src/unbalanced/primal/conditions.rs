@@ -6,11 +6,11 @@
 
 use super::enclosure::{Enclosure, Region, Scope, gains};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
-use crate::Obstacle;
 use crate::tuning::LIKELY_OFFSET;
 use crate::wire::{Reader, Writer};
+use crate::{Finding, Obstacle, Origin};
 use feederwide_model::padded::{PerPhasor, Vector, magnitudes};
-use feederwide_model::{FlowBound, Limit, MOST_PHASES, Port};
+use feederwide_model::{FlowBound, Limit, MOST_PHASES};
 
 /// Enough for an upper and a lower limit on each of three phases, and one more. With ranges a merge gives
 /// away far more, so there is room for those between the phases too, as they are behind a delta winding.
@@ -34,7 +34,7 @@ pub struct Condition {
     /// Only the edge of a margin and an exposed limit need not hold for the ranges.
     pub scope: Scope,
     /// The port on which this bus heard it, unless it is its own. That does not travel.
-    pub origin: Option<Port>,
+    pub origin: Origin,
 }
 
 impl Condition {
@@ -95,7 +95,7 @@ impl Condition {
         Self { excess: self.excess.after(substitution), ..*self }
     }
 
-    pub fn holds_nowhere(&self, region: &Region) -> bool {
+    fn holds_nowhere(&self, region: &Region) -> bool {
         self.excess.range(region.radii_for(self.scope)).0 > 0.0
     }
 
@@ -164,24 +164,32 @@ struct Raise {
 }
 
 /// At `most` so many conditions that imply all of `conditions` within `region`. Fails if one holds nowhere.
-pub fn condense(
-    conditions: Vec<Condition>,
-    region: &Region,
-    most: usize,
-) -> Result<Vec<Condition>, Obstacle> {
+pub fn condense(conditions: Vec<Condition>, region: &Region, most: usize) -> Result<Vec<Condition>, Finding> {
     let expected_offset = LIKELY_OFFSET * region.widest().norm();
     let mut kept: Vec<Condition> = Vec::new();
-    for condition in conditions {
+    let mut conditions = conditions.into_iter();
+    while let Some(condition) = conditions.next() {
         match condition.excess.range(region.radii_for(condition.scope)) {
             (_, greatest) if greatest <= 0.0 => continue,
             (least, _) if least <= 0.0 => kept.push(condition.normalised(expected_offset)),
-            _ => return Err(condition.obstacle),
+            _ => return Err(failure(condition, conditions, region)),
         }
         if kept.len() > most {
             merge_cheapest_pair(&mut kept, expected_offset);
         }
     }
     Ok(kept)
+}
+
+/// For the `first` condition that holds nowhere, and the `rest` after it.
+fn failure(first: Condition, rest: impl Iterator<Item = Condition>, region: &Region) -> Finding {
+    let limit = first.obstacle;
+    let failing =
+        [first].into_iter().chain(rest).filter(|one| one.scope == Scope::Ranges && one.holds_nowhere(region));
+    let mut for_ranges = Vec::from_iter(failing.map(|one| one.origin));
+    for_ranges.sort_unstable();
+    for_ranges.dedup();
+    Finding::Limit { limit, for_ranges }
 }
 
 fn merge_cheapest_pair(conditions: &mut Vec<Condition>, expected_offset: f64) {

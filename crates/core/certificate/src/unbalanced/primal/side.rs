@@ -3,9 +3,9 @@
 use super::conditions::{Condition, condense, most_conditions, slope_bytes};
 use super::enclosure::{Enclosure, Region, Scope, gains, on_each, shrink};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
-use crate::Obstacle;
 use crate::tuning::{DROP_DAMPING, WIDEST_DROP_PU};
 use crate::wire::{GREATEST_SCALE, Reader, Writer, nearest, scale_above};
+use crate::{Finding, Obstacle, Origin};
 use feederwide_model::padded::{self, Matrix, PerPhasor, Vector, phasors};
 use feederwide_model::{Complex, MOST_PHASES, Phasors, Port, Zonotope};
 
@@ -27,6 +27,8 @@ pub struct Side {
     pub(super) cost: Paraboloid,
     /// At most its fixed real load.
     pub(super) fixed_load: f64,
+    /// The port on which this bus heard it. That does not travel.
+    pub origin: Origin,
 }
 
 impl Side {
@@ -42,7 +44,7 @@ impl Side {
     /// A side that has nothing in it yet.
     pub(super) fn empty(region: Region, output: Enclosure) -> Self {
         let cost = Paraboloid::constant(0.0);
-        Self { cost, region, drop_radii: None, conditions: Vec::new(), output, fixed_load: 0.0 }
+        Self { cost, region, drop_radii: None, conditions: Vec::new(), output, fixed_load: 0.0, origin: None }
     }
 
     /// The same for the rest of the tree, as a subtree sees it.
@@ -92,7 +94,12 @@ impl Side {
             Scope::Ranges => &mut self.region.range_radii,
         };
         let room = offset.room_within(radii, scope);
-        shrink(own, &gains(&offset.slope), &room.as_slice()[..phases]).ok_or(Obstacle::Residual)
+        let obstacle = if scope == Scope::Ranges && !offset.spread.is_zero() {
+            Obstacle::WideRanges
+        } else {
+            Obstacle::Residual
+        };
+        shrink(own, &gains(&offset.slope), &room.as_slice()[..phases]).ok_or(obstacle)
     }
 
     /// Does the same for the ranges, but by the radii of the drop if there are any.
@@ -114,7 +121,7 @@ impl Side {
         let by_drop = padded::identity(self.region.phases) + (offset.slope - own) * inverse;
         let rest = gains(&(offset.slope - by_drop * own)) * self.region.range_radii;
         let room = offset.room_within(radii, Scope::Ranges) - rest;
-        shrink(drop_radii, &gains(&by_drop), &room.as_slice()[..phases]).ok_or(Obstacle::Residual)
+        shrink(drop_radii, &gains(&by_drop), &room.as_slice()[..phases]).ok_or(Obstacle::WideRanges)
     }
 
     /// Adds the conditions and the cost of a `part`, whose input has this `offset`.
@@ -128,9 +135,9 @@ impl Side {
     }
 
     /// Leaves few enough conditions for the wire. Where the input has no phases they are numbers, and are all checked.
-    pub fn condensed(mut self) -> Result<Self, Obstacle> {
+    pub fn condensed(mut self) -> Result<Self, Finding> {
         if !self.output.spread.reach().iter().all(|reach| *reach < GREATEST_SCALE.sqrt()) {
-            return Err(Obstacle::Residual);
+            return Err(Obstacle::WideRanges.into());
         }
         let most = most_conditions(self.has_ranges());
         self.conditions = condense(self.conditions, &self.region, most)?;
@@ -138,16 +145,14 @@ impl Side {
     }
 
     pub fn trace_to(&mut self, port: Port) {
+        self.origin = Some(port);
         self.conditions.iter_mut().for_each(|condition| condition.origin = Some(port));
     }
 
-    /// Before it is [condensed](Self::condensed): the origins of the conditions on the ranges that hold nowhere, each once.
-    pub fn failing_for_ranges(&self) -> Vec<Option<Port>> {
-        let fails = |one: &&Condition| one.scope == Scope::Ranges && one.holds_nowhere(&self.region);
-        let mut origins = Vec::from_iter(self.conditions.iter().filter(fails).map(|one| one.origin));
-        origins.sort_unstable();
-        origins.dedup();
-        origins
+    /// The least by which the ranges may move a voltage at the cut, or its drop, if it says so.
+    pub fn least_room_pu(&self, is_subtree: bool) -> Option<f64> {
+        let radii = if is_subtree { Some(self.region.range_radii) } else { self.drop_radii };
+        radii?.iter().copied().take(self.region.phases).reduce(f64::min)
     }
 
     /// Whether it says anything else of the ranges than of the expected point.
@@ -246,6 +251,6 @@ impl Side {
             output.spread =
                 Zonotope::from_box(&extents, &Self::axes(&region, &output.value, is_subtree)[..phases]);
         }
-        Some(Self { region, drop_radii, conditions, output, cost, fixed_load })
+        Some(Self { region, drop_radii, conditions, output, cost, fixed_load, origin: None })
     }
 }
