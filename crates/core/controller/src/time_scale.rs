@@ -29,6 +29,9 @@ const OVERDUE: Duration = Duration::from_secs(1);
 /// at a fast one, and spares the processor in those that cannot be solved.
 const LONGEST_SPEED_UP: Duration = Duration::from_secs(10);
 
+/// A link is congested once every iterate has been [`OVERDUE`] for this long. The passing spells of a mobile link are shorter.
+const CONGESTED_AFTER: Duration = Duration::from_secs(20);
+
 /// What the link layer knows of one link.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LinkState {
@@ -48,6 +51,8 @@ pub(crate) struct TimeScaler {
 struct Arrival {
     age: Duration,
     at: Instant,
+    /// When the first of those came that have all been overdue.
+    overdue_since: Option<Instant>,
 }
 
 impl TimeScaler {
@@ -62,7 +67,15 @@ impl TimeScaler {
 
     /// Notes that an iterate took `age` to arrive on `port`.
     pub fn time(&mut self, port: Port, age: Duration, now: Instant) {
-        self.arrivals[port] = Arrival { age, at: now };
+        let overdue_since = (age > OVERDUE).then(|| self.arrivals[port].overdue_since.unwrap_or(now));
+        self.arrivals[port] = Arrival { age, at: now, overdue_since };
+    }
+
+    /// A port that has been congested in this session.
+    pub fn congested(&self) -> Option<Port> {
+        self.arrivals.iter().position(|Arrival { at, overdue_since, .. }| {
+            overdue_since.is_some_and(|since| since.max(self.forecast_at) + CONGESTED_AFTER <= *at)
+        })
     }
 
     /// Between sessions iterates are sent slowly, so no hop is short.

@@ -68,11 +68,6 @@ layout! {
 
     struct Failure<Objection> { session, reason };
 
-    enum Objection {
-        0 Mismatch(parameter, bus), 1 PartlyAdvisory, 2 UnknownPosition, 3 Hindered(hindrance),
-        4 Infeasible(violation), 5 Unsound(obstacle), 6 NoSolution, 7 Stranded(violation),
-    };
-
     enum Parameter { 0 Solver, 1 Policy, 2 Prices, 3 IssueTime, 4 JumpFactor, 5 Edition };
 
     enum Hindrance { 0 NoLease, 1 HeldOver, 2 NoDriver };
@@ -126,6 +121,39 @@ impl Layout<Lanes> for Reason<Objection> {
             7 => Self::OutOfTime,
             8 => Self::OutOfTouch,
             9 if input.version > 6 => Self::Unsaved(input.take()?),
+            _ => return None,
+        })
+    }
+}
+
+/// Version 6 lacks the last, and gets its symptom.
+impl Layout<Lanes> for Objection {
+    fn put(&self, out: &mut Writer) {
+        match *self {
+            Self::Mismatch(parameter, bus) => out.put(&(0_u8, (parameter, bus))),
+            Self::PartlyAdvisory => out.put(&1_u8),
+            Self::UnknownPosition => out.put(&2_u8),
+            Self::Hindered(hindrance) => out.put(&(3_u8, hindrance)),
+            Self::Infeasible(violation) => out.put(&(4_u8, violation)),
+            Self::Unsound(obstacle) => out.put(&(5_u8, obstacle)),
+            Self::NoSolution => out.put(&6_u8),
+            Self::Stranded(violation) => out.put(&(7_u8, violation)),
+            Self::Congested(_) if out.version == 6 => out.put(&Self::Unsound(Obstacle::Residual)),
+            Self::Congested(bus) => out.put(&(8_u8, bus)),
+        }
+    }
+
+    fn take(input: &mut Reader) -> Option<Self> {
+        Some(match input.take::<u8>()? {
+            0 => Self::Mismatch(input.take()?, input.take()?),
+            1 => Self::PartlyAdvisory,
+            2 => Self::UnknownPosition,
+            3 => Self::Hindered(input.take()?),
+            4 => Self::Infeasible(input.take()?),
+            5 => Self::Unsound(input.take()?),
+            6 => Self::NoSolution,
+            7 => Self::Stranded(input.take()?),
+            8 if input.version > 6 => Self::Congested(input.take()?),
             _ => return None,
         })
     }
@@ -223,7 +251,7 @@ layout! {
         any, held, corners, at_devices_pu, steps, path_impedance, stale, withdrawals, is_partial, advice,
     };
 
-    struct Advice { shortfall, room_cuts, restarts };
+    struct Advice { shortfall, widening, room_cuts, bound_tries, restarts };
 
     enum Head {
         0 Unknown, 1 Cold, 2 Paused, 3 Iterate(session), 4 SampledIterate(session, sample),
@@ -241,6 +269,23 @@ mod tests {
     fn length<T: Layout<Lanes>>() -> Option<usize> {
         let bytes = |length: usize| [vec![1; length - 1], vec![0]].concat();
         (1..200).find(|&length| Reader::new(&bytes(length), 6).take_last::<T>().is_some())
+    }
+
+    #[test]
+    fn version_6_is_told_the_nearest_objection_that_it_has() {
+        use Obstacle::*;
+        for (own, of_6) in [
+            (Objection::Congested(feederwide_model::BusId(300)), Residual),
+            (Objection::Unsound(WideRanges), Residual),
+            (Objection::Unsound(NoLowerBound), CostGap),
+        ] {
+            let read = [6, 7].map(|version| {
+                let mut out = Writer::after(Vec::new(), version);
+                out.put(&own);
+                Reader::new(&out.bytes, version).take_last()
+            });
+            assert_eq!(read, [Objection::Unsound(of_6), own].map(Some));
+        }
     }
 
     /// If this fails, a field has been added without `since`, or has been removed.

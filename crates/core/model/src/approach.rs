@@ -47,8 +47,12 @@ pub enum RoomPrice {
 pub struct Advice {
     /// The [shortfall](Approach::shortfall) of the receiver, and of all beyond it.
     pub shortfall: u8,
+    /// By how many steps they widen their regions for the ranges.
+    pub widening: u8,
     /// By how many steps the whole tree lowers its [`RoomPrice`].
     pub room_cuts: u8,
+    /// How many ways to a lower bound the whole tree has passed over.
+    pub bound_tries: u8,
     /// How often the sender has begun the session again without its guesses, as the whole tree then must.
     pub restarts: u8,
 }

@@ -276,8 +276,9 @@ impl Controller {
         let cause = if solver.could_be_relieved() { Objection::Stranded } else { Objection::Infeasible };
         let violation = solver.violation(self.site.bus).map(cause);
         let infeasible = violation.or(solver.is_hopeless().then_some(Objection::NoSolution));
+        let congested = self.iteration.congested().map(|port| Objection::Congested(neighbours[port]));
         mismatch
             .map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port]))
-            .or(infeasible.filter(|_| !self.voting.agreement.is_session_over()))
+            .or(infeasible.or(congested).filter(|_| !self.voting.agreement.is_session_over()))
     }
 }

@@ -5,10 +5,7 @@
 //! narrows that, but only a cap that was lately read back. The limits are proved for the whole range.
 //!
 //! The session is solved and costed, and meets its targets, at the likeliest point. An inverter that was never seen to keep
-//! its case's cap is expected at that only if its sun strains a limit. The solver makes room on a line by lowering its current,
-//! which is the wrong way if the flow may reverse. So where that exposes a bus's own line, a device whose likeliest point
-//! rests on a passing limit or an unread cap is solved at the end of its range that loads the line most, if some
-//! setpoints keep the limits there.
+//! its case's cap is expected at that only if its sun strains a limit.
 //!
 //! With best effort, a session that runs out of time *assumes* that point, proves the limits only there, and marks the device.
 //! So does a bus whose ranges are very wide. No other policy assumes anything.
@@ -58,7 +55,7 @@ impl Devices {
             let answers = Curve::fallback_beyond(self.excesses_pu, device).map(|q| Power { p: 0.0, q });
             range = answers.into_iter().fold(range, InjectionRange::including);
         }
-        let p = state.worst_end.map_or(state.likeliest_mw(device, likely), |end| range.p_mw[end]);
+        let p = state.likeliest_mw(device, likely);
         let p = p.clamp(-device.most_p(), device.most_p());
         range.expected = Power { p, q: range.q_per_p * p };
         LeftOut {
@@ -75,35 +72,6 @@ impl Devices {
             device.fallback_mw.is_some_and(|cap_mw| cap_mw + tolerance::DEVICE_MW < one.range.expected.p);
         let state = &mut self.states[one.device];
         is_above && state.cap_mw.is_none() && !std::mem::replace(&mut state.strains_limit, true)
-    }
-
-    /// For the rest of the session, solves a device whose power is in doubt at the end that loads its exposed line most. So much
-    /// arrives over that at present. Returns whether that changes the problem.
-    pub fn expect_worst_end(&mut self, site: &Site, one: &LeftOut, flow_mw: f64) -> bool {
-        let (device, rating) = (&site.devices[one.device], site.line.and_then(|line| line.i_max_pu));
-        let (state, InjectionRange { expected, p_mw, .. }) = (&mut self.states[one.device], one.range);
-        let [at_least, at_most] = p_mw.map(|p| (flow_mw + expected.p - p).abs());
-        let end = usize::from(at_most > at_least);
-        let differs = |p: f64| (p - expected.p).abs() > tolerance::DEVICE_MW;
-        let is_doubtful = [state.cap_mw, state.cap_mw.or(device.fallback_mw)]
-            .into_iter()
-            .any(|fallback_mw| differs(Device { fallback_mw, ..*device }.fallback(one.forecast).p));
-        let overloads = rating.is_some_and(|rating| at_least.max(at_most) > rating);
-        let turns = is_doubtful
-            && overloads
-            && differs(p_mw[end])
-            && state.worst_end.is_none()
-            && !state.has_turned_back;
-        state.worst_end = state.worst_end.or(turns.then_some(end));
-        turns
-    }
-
-    /// Undoes that for the rest of the session, since no setpoints keep the limits. Returns whether that changes the problem.
-    pub fn turn_back(&mut self, one: &LeftOut) -> bool {
-        let state = &mut self.states[one.device];
-        let had_turned = state.worst_end.take().is_some();
-        state.has_turned_back |= had_turned;
-        had_turned
     }
 
     /// A device that missed the session's probe stays out of it, unless it has no solution. This takes `one` in if it is ready

@@ -106,10 +106,6 @@ struct State {
     held: Option<Held>,
     /// Whether a session has found no way to keep the limits at all its sun.
     strains_limit: bool,
-    /// The end of its real powers that the session solves it at, in place of the likeliest.
-    worst_end: Option<usize>,
-    /// Whether the session has had no solution there.
-    has_turned_back: bool,
     /// The cap that was read back before it fell silent, once that is too long ago to narrow its range.
     former_cap_mw: Option<f64>,
     /// If it has two rates, the session keeps it to the convex part that is nearest to this.
@@ -202,8 +198,7 @@ impl Devices {
         for state in &mut self.states {
             state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
-            (state.lingered, state.part_near, state.worst_end) = (state.lingering, None, None);
-            state.has_turned_back = false;
+            (state.lingered, state.part_near) = (state.lingering, None);
             self.needs_probe |= state.is_probing;
         }
         for stepper in &mut self.steppers {

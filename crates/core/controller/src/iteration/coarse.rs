@@ -10,12 +10,15 @@ use feederwide_solver::Snapshot;
 const LEAST_DIRECT_NEWS: [f64; 2] = [0.25, 3.0];
 const LEAST_DISTANT_NEWS: [f64; 2] = [1.0, 10.0];
 
+/// All that a vote rests on beside the iterate. Any change in it is worth another.
+type Grounds = (RangeBasis, [u8; 2]);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Coarse {
     /// The coarseness, from 0 to 1.
     pub share: f64,
     /// What the last attempt to vote rested on, if that succeeded and the problem is still the same.
-    pub voted: Option<Box<(Snapshot, RangeBasis)>>,
+    pub voted: Option<Box<(Snapshot, Grounds)>>,
 }
 
 impl Iteration {
@@ -27,14 +30,18 @@ impl Iteration {
     /// Notes whether an attempt to vote with the present iterate `has_succeeded`.
     pub fn note_attempt(&mut self, has_succeeded: bool) {
         let snapshot = (has_succeeded && self.coarse.share > 0.0).then(|| self.solver.snapshot()).flatten();
-        self.coarse.voted = snapshot.map(|snapshot| Box::new((snapshot, self.range_basis())));
+        self.coarse.voted = snapshot.map(|snapshot| Box::new((snapshot, self.grounds())));
     }
 
     /// After a step: whether the iterate is worth another attempt.
     pub fn has_drifted(&self, site: &Site) -> bool {
-        self.coarse.voted.as_deref().is_none_or(|(snapshot, ranges)| {
-            *ranges != self.range_basis() || self.solver.drift(site, snapshot) >= self.coarse.share
+        self.coarse.voted.as_deref().is_none_or(|(snapshot, grounds)| {
+            *grounds != self.grounds() || self.solver.drift(site, snapshot) >= self.coarse.share
         })
+    }
+
+    fn grounds(&self) -> Grounds {
+        (self.range_basis(), self.strategy.steps_for_votes())
     }
 
     /// Whether this much `news` is worth a message on `link`. Coarseness holds back only the solver's, and no `other_news`.

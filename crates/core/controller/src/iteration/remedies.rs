@@ -3,18 +3,27 @@
 use super::{Iteration, Stepping};
 use crate::pace::Urgency;
 use crate::steppers::Steering;
-use crate::strategy::{Remedy, Situation, TimeLeft};
+use crate::strategy::{Remedy, Situation, Strategy, TimeLeft};
 use crate::voting::Failing;
-use feederwide_model::{Instant, Site};
+use feederwide_model::{Instant, Port, Site};
 
 impl Iteration {
     pub fn time_left(&self) -> &TimeLeft {
         &self.strategy.time
     }
 
-    /// Takes what has failed the last attempt to vote.
-    pub fn set_failing(&mut self, failing: Failing, now: Instant) {
-        self.strategy.set_failing(failing, self.solver.approach().is_insistent(), self.time_scale, now);
+    /// A port on which every iterate has come late, for much of the session.
+    pub fn congested(&self) -> Option<Port> {
+        self.time_scaler.congested()
+    }
+
+    pub fn strategy(&self) -> &Strategy {
+        &self.strategy
+    }
+
+    /// Takes what the last attempt to vote has found.
+    pub fn set_failing(&mut self, site: &Site, failing: Failing, now: Instant) {
+        self.strategy.set_failing(failing, self.situation(site), now);
     }
 
     /// When it next acts on that.
@@ -27,12 +36,21 @@ impl Iteration {
         if urgency != Urgency::SessionOpen {
             return None;
         }
-        let situation =
-            Situation { site, is_swept: self.stepping != Stepping::Alone, has_ranges: self.has_ranges() };
+        let situation = self.situation(site);
         while let Some(remedy) = self.strategy.take_remedy(situation, now) {
             self.apply(remedy, site);
         }
         self.strategy.next_remedy_at(situation)
+    }
+
+    fn situation<'a>(&self, site: &'a Site) -> Situation<'a> {
+        Situation {
+            site,
+            is_swept: self.stepping != Stepping::Alone,
+            has_ranges: self.has_ranges(),
+            names_ranges: self.goes_by_events(),
+            time_scale: self.time_scale,
+        }
     }
 
     fn apply(&mut self, remedy: Remedy, site: &Site) {
@@ -52,9 +70,9 @@ impl Iteration {
     }
 
     /// After it has taken back a guess in an open session.
-    pub(super) fn note_withdrawn_guess(&mut self) {
+    pub(super) fn note_withdrawn_guess(&mut self, now: Instant) {
         if self.solver.miss().is_some() {
-            self.strategy.refute_guesses();
+            self.strategy.refute_guesses(now);
         }
     }
 
@@ -63,7 +81,6 @@ impl Iteration {
         let Some(problem) = self.problem.as_ref().filter(|_| self.strategy.take_going_back()) else { return };
         if urgency == Urgency::SessionOpen {
             for one in &problem.left_out {
-                self.devices.turn_back(one);
                 self.devices.take_in(one);
             }
             self.devices.steppers.iter_mut().for_each(Steering::retreat);

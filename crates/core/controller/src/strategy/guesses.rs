@@ -1,6 +1,6 @@
 //! Begins a session again without its guesses, once they have left it no solution.
 //!
-//! Some inputs of a session are *guesses*: a silent device that is solved for its worst end or for its full sun, a device that
+//! Some inputs of a session are *guesses*: a silent device that is solved for its full sun, a device that
 //! has missed the probe and is left out, and a stepper's aim. Taking one back makes another problem. The search for the nearest
 //! miss is no way to solve that: its prices grow with the size of the tree and as the miss falls, and the iterate diverges.
 //!

@@ -3,28 +3,30 @@
 //! [`Strategy`] is a pure state machine. It is told what the proof has found and how much [time is left](TimeLeft). It answers
 //! with an [`Approach`] for the solver, and with [`Remedy`]s that the iteration carries out once. Nothing here bears on safety.
 
+mod bounds;
+mod branches;
+mod findings;
 mod guesses;
-mod inexact;
-mod shortfall;
+mod ladder;
 mod time_left;
 pub(crate) mod timetable;
 
 pub(crate) use time_left::TimeLeft;
 
-use crate::voting::Failing;
-use feederwide_certificate::Finding;
-use feederwide_model::{Advice, Approach, Instant, LATE, Port, RoomPrice, Site};
+use bounds::Bounds;
+use branches::Branches;
+use feederwide_certificate::{Obstacle, Tactics};
+use feederwide_model::{Approach, Instant, LATE, RoomPrice, Site};
+use findings::Change;
 use guesses::Attempt;
-use inexact::Inexact;
-use shortfall::Shortfall;
-use std::time::Duration;
+use ladder::Ladder;
 use timetable::{
-    DEEP_STRAINED_PREMIUM, INSISTING, RANGE_PATIENCE, REVIEWS, SECOND_TRY, STEP_PATIENCE, SWEPT_BY,
+    DEEP_STRAINED_PREMIUM, INSISTING, RANGE_PATIENCE, REVIEWS, SECOND_TRY, SETTLING, STEP_PATIENCE, SWEPT_BY,
     SWEPT_CROSSINGS, THIRD_TRY,
 };
 
-/// Insisting ends early if the relaxation has been [inexact] for as long in the solver's time, and at least for this long.
-const LEAST_INSISTING: Duration = Duration::from_secs(2);
+/// A remedy costs some of the bound, or time. So one is given up after it has proved so many sessions in a row.
+const REMEMBERED_SESSIONS: u8 = 6;
 
 /// Something that the iteration does once, in a session that stays open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,18 +50,28 @@ pub(crate) struct Situation<'a> {
     pub is_swept: bool,
     /// Whether ranges or half circles bear on it.
     pub has_ranges: bool,
+    /// Whether its votes name all the ranges of a tree that is not tiny, so that none waits for the swings to rest.
+    pub names_ranges: bool,
+    /// How many times as fast as the clock its solver runs.
+    pub time_scale: u32,
 }
 
 /// One bus's strategy.
 #[derive(Clone, Debug)]
 pub(crate) struct Strategy {
     pub time: TimeLeft,
-    /// Whether every host of the tree knows all the [`Advice`]. One of release 0.4.0 does not.
+    /// Whether every host of the tree knows all the [advice](feederwide_model::Advice). One of release 0.4.0 does not.
     pub takes_advice: bool,
     attempt: Attempt,
     tried: Tried,
-    shortfall: Shortfall,
-    inexact: Inexact,
+    shortfall: Branches,
+    widening: Branches,
+    /// Its steps lower the price of room.
+    room: Ladder,
+    bounds: Bounds,
+    /// What stood in the way of the last attempt to vote.
+    obstacle: Option<Obstacle>,
+    changes: Vec<Change>,
     /// Whether this session was still open after [`STEP_PATIENCE`].
     is_slow: bool,
     /// Whether that calls for no retreat: the one before was as slow and was committed, or the steppers are searching.
@@ -83,8 +95,12 @@ impl Strategy {
             takes_advice: false,
             attempt: Attempt::default(),
             tried: Tried::default(),
-            shortfall: Shortfall::new(now),
-            inexact: Inexact::default(),
+            shortfall: Branches::from(now + SETTLING),
+            widening: Branches::default(),
+            room: Ladder::default(),
+            bounds: Bounds::default(),
+            obstacle: None,
+            changes: Vec::new(),
             is_slow: false,
             may_be_slow: false,
         }
@@ -94,12 +110,17 @@ impl Strategy {
     pub fn begin_session(&mut self, was_committed: bool, is_searching: bool, now: Instant) {
         self.may_be_slow = (std::mem::take(&mut self.is_slow) && was_committed) || is_searching;
         self.time.begin_session(now);
-        (self.tried, self.attempt) = Default::default();
+        let lacked_bound = self.obstacle.take() == Some(Obstacle::NoLowerBound);
+        self.bounds.begin_session(was_committed || lacked_bound);
+        self.widening.begin_session(was_committed);
+        (self.tried, self.attempt, self.changes) = Default::default();
     }
 
     /// For each forecast of the session, a provisional one too.
     pub fn begin_forecast(&mut self, now: Instant) {
-        (self.shortfall, self.inexact) = (Shortfall::new(now), Inexact::default());
+        self.shortfall = Branches::from(now + SETTLING);
+        self.room = Ladder::default();
+        self.bounds.ladder.follow(None, now);
         self.tried.has_narrowed = false;
     }
 
@@ -131,7 +152,7 @@ impl Strategy {
 
     /// The next remedy of each kind, with its time. A deep tree would not come to rest again after most.
     fn pending(&self, situation: Situation) -> impl Iterator<Item = (Instant, Remedy)> + use<> {
-        let (Situation { site, is_swept, has_ranges }, time, tried) = (situation, self.time, self.tried);
+        let (Situation { site, is_swept, has_ranges, .. }, time, tried) = (situation, self.time, self.tried);
         let narrows = !tried.has_narrowed && !time.is_deep && site.softness.has_margin();
         let resets: &[_] = if site.wiring.is_some() { &[SECOND_TRY, THIRD_TRY] } else { &[SECOND_TRY] };
         let reset = resets.get(tried.resets).filter(|_| time.is_ample(SECOND_TRY));
@@ -165,11 +186,11 @@ impl Strategy {
     /// What the solver is to do about the ranges.
     pub fn approach(&self) -> Approach {
         let age = REVIEWS[self.tried.review].from;
-        let insists = !self.time.is_deep && self.time.settles_within(INSISTING) && !self.inexact.is_known();
+        let insists = !self.time.is_deep && self.time.settles_within(INSISTING) && self.room.step == 0;
         Approach {
             room_price: match age {
                 _ if age < INSISTING && insists => RoomPrice::Insistent,
-                _ if age > LATE && self.time.settles_within(age) => RoomPrice::Cheap,
+                _ if self.room.step > 1 || (age > LATE && self.time.settles_within(age)) => RoomPrice::Cheap,
                 _ => RoomPrice::Usual,
             },
             shortfall: if age < RANGE_PATIENCE {
@@ -198,52 +219,34 @@ impl Strategy {
         self.tried.review > 0
     }
 
-    /// Takes what has failed the last attempt to vote, in a solver that `is_insistent` and runs at this `time_scale`.
-    pub fn set_failing(&mut self, failing: Failing, is_insistent: bool, time_scale: u32, now: Instant) {
-        let is_inexact = failing.has_ranges && matches!(failing.finding, Some(Finding::Inexact { .. }));
-        self.shortfall.set_failing(match failing.finding {
-            Some(Finding::Limit { for_ranges, .. }) => for_ranges,
-            _ => Vec::new(),
-        });
-        let settling = self.time.settling().filter(|_| is_inexact && is_insistent);
-        self.inexact.follow(settling.map(|time| time.max(INSISTING / time_scale).max(LEAST_INSISTING)), now);
-    }
-
-    /// When it next acts on that.
-    pub fn advice_due(&self) -> Option<Instant> {
-        self.shortfall.due().into_iter().chain(self.inexact.due()).min()
-    }
-
-    /// Does so. Returns whether its approach or its advice has changed.
-    pub fn advise_if_due(&mut self, is_open: bool, now: Instant) -> bool {
-        (is_open && self.shortfall.step_if_due(now)) | self.inexact.conclude_if_due(now)
-    }
-
-    /// Takes the `advice` of the neighbour on `port`. Returns whether the iterate that came with it is for the same problem.
-    pub fn hear(&mut self, port: Port, advice: Advice) -> bool {
-        self.shortfall.hear(port, advice.shortfall);
-        self.inexact.hear(advice.room_cuts > 0);
-        self.attempt.hear(advice.restarts) || !self.takes_advice
-    }
-
-    /// Its own advice for that neighbour.
-    pub fn advice(&self, port: Port) -> Advice {
-        Advice {
-            shortfall: self.shortfall.steps(Some(port)),
-            room_cuts: self.inexact.is_known().into(),
-            restarts: self.attempt.restarts,
+    /// The tactics for a vote that has these by the timetable.
+    pub fn tactics(&self, site: &Site, staged: Tactics) -> Tactics {
+        let widening = self.widening.steps(None);
+        if self.time.is_deep
+            || site.wiring.is_none()
+            || site.softness.has_margin()
+            || site.softness.is_best_effort
+        {
+            return Tactics { widening, ..staged };
         }
+        Tactics { widening, spreads_per_pu: staged.spreads_per_pu, ..self.bounds.way().1 }
+    }
+
+    /// The steps of advice that those depend on.
+    pub fn steps_for_votes(&self) -> [u8; 2] {
+        [self.widening.steps(None), self.bounds.ladder.step]
     }
 
     /// Whether its session may still be solved for a [guess](guesses).
-    pub fn may_guess(&self) -> bool {
+    fn may_guess(&self) -> bool {
         self.attempt.restarts == 0
     }
 
     /// A guess has been taken back during the search for the nearest miss.
-    pub fn refute_guesses(&mut self) {
+    pub fn refute_guesses(&mut self, now: Instant) {
         if self.takes_advice {
             self.attempt.refute();
+            self.note("begins again without its guesses", None, now);
         }
     }
 

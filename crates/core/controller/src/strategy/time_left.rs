@@ -13,6 +13,10 @@ const SETTLING_CROSSINGS: u32 = 12;
 const AMPLE_CROSSINGS: u32 = 20;
 const AMPLE_TIME: Duration = Duration::from_secs(15);
 
+/// Advice goes out from the centre, and votes come back, within so many crossings and the time that one congested link adds.
+const ANSWERING_CROSSINGS: f64 = 1.25;
+const CONGESTION: Duration = Duration::from_millis(1500);
+
 /// One bus's clock for its session.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TimeLeft {
@@ -62,6 +66,11 @@ impl TimeLeft {
     pub fn postponed(&self, age: Duration) -> Duration {
         let waited = if self.is_waiting { LAST_TRY } else { self.waited };
         waited + age.mul_f64(1.0 - waited.div_duration_f64(LAST_TRY))
+    }
+
+    /// How long the centre waits for the votes that answer its advice.
+    pub fn answering(&self) -> Option<Duration> {
+        self.crossing.map(|crossing| CONGESTION + crossing.mul_f64(ANSWERING_CROSSINGS))
     }
 
     /// How long the tree needs to come to rest after a change.

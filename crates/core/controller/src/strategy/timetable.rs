@@ -5,6 +5,8 @@ use feederwide_model::LATE;
 use std::ops::Range;
 use std::time::Duration;
 
+/// Until this age of a session, most conditions on the ranges fail only because the iterate has not settled.
+pub(super) const SETTLING: Duration = Duration::from_secs(7);
 /// Until this age, a tree that has time for a second try gives up no room on a guess that its cost cannot be proved.
 pub(super) const INSISTING: Duration = Duration::from_secs(10);
 /// The age at which a small tree resets its multipliers, and narrows the corners of its margins.
@@ -27,7 +29,7 @@ pub(super) const SWEPT_CROSSINGS: u32 = 6;
 pub(super) struct Review {
     pub from: Duration,
     /// What the proof needs beyond the linear circuit's room is only estimated, and costs some of the 1%. A balanced bus keeps this
-    /// multiple of the estimate. Each change unsettles an unbalanced iterate, so that declares its [shortfall](super::shortfall) instead.
+    /// multiple of the estimate. Each change unsettles an unbalanced iterate, so that declares its [shortfall](feederwide_model::Approach::shortfall) instead.
     pub caution: f64,
     /// The premium, in typical prices, below which an inverter is taken to keep the cap that its case gives it. Wasting power pays
     /// at about -1, so that the cost cannot be proved.
@@ -36,7 +38,7 @@ pub(super) struct Review {
 
 /// No [guess](super::guesses) at a silent device is worth a greater premium than this, in typical prices. That is over three times
 /// the price of room, and far below where a multiplier counts as having run away.
-pub(crate) const DEAREST_GUESS: f64 = 100.0;
+const DEAREST_GUESS: f64 = 100.0;
 
 pub(super) const REVIEWS: [Review; 6] = [
     Review { from: Duration::ZERO, caution: 1.0, strained_premium: -DEAREST_GUESS },
@@ -51,13 +53,16 @@ pub(super) const DEEP_STRAINED_PREMIUM: f64 = -5.0;
 
 /// The ages from which a session's votes are made otherwise.
 ///
-/// No bus can tell which tactics its tree needs, so a session that is still open tries each in turn. The multipliers'
+/// No finding tells which regions and doubts a tree needs, so a session that is still open tries each in turn. The multipliers'
 /// further tries and the last resort begin with the usual ones.
+///
+/// A bus with hard limits takes only the widths from here, and the centre picks its [way to a lower bound](super::bounds). Where
+/// limits have prices, the upper bound is in doubt too, and the two must be tried together.
 pub(crate) const STAGES: [(Duration, Tactics); 11] = [
     (Duration::from_secs(10), widening(7.0, softening(narrowing(PAIRING)))),
     (LATE, searching(Tactics::USUAL)),
-    (Duration::from_secs(19), widening(1.0, turning(1.0, softening(doubting(3.0))))),
-    (Duration::from_secs(22), widening(2.5, turning(1.8, doubting(8.0)))),
+    (Duration::from_secs(19), widening(1.0, softening(doubting(3.0)))),
+    (Duration::from_secs(22), widening(2.5, doubting(8.0))),
     (Duration::from_secs(25), widening(7.0, Tactics::USUAL)),
     (Duration::from_secs(31), widening(11.0, PAIRING)),
     (Duration::from_secs(35), Tactics::USUAL),
@@ -76,20 +81,16 @@ const fn doubting(edge_doubts: f64) -> Tactics {
     Tactics { edge_doubts, ..Tactics::USUAL }
 }
 
-const fn softening(tactics: Tactics) -> Tactics {
-    Tactics { softens_legs: true, ..tactics }
-}
-
-const fn turning(strength: f64, tactics: Tactics) -> Tactics {
-    Tactics { turning_legs: Some(strength), ..tactics }
-}
-
 const fn narrowing(tactics: Tactics) -> Tactics {
     Tactics { narrows_regions: true, ..tactics }
 }
 
 const fn widening(spreads_per_pu: f64, tactics: Tactics) -> Tactics {
     Tactics { spreads_per_pu, ..tactics }
+}
+
+const fn softening(tactics: Tactics) -> Tactics {
+    Tactics { softens_legs: true, ..tactics }
 }
 
 const fn searching(tactics: Tactics) -> Tactics {

@@ -29,6 +29,11 @@ pub(crate) enum Objection {
     /// The same, but the search for those setpoints has not settled.
     #[error("no setpoints were found that keep all the limits")]
     NoSolution,
+    /// No iterate has come from this neighbour in good time, for much of the session.
+    #[error(
+        "all that comes from bus {0} is over a second late, so its link or its host's modem is congested"
+    )]
+    Congested(BusId),
     /// The certificate cannot prove the setpoints.
     #[error(transparent)]
     Unsound(Obstacle),

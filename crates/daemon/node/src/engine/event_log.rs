@@ -47,7 +47,7 @@ impl EventLog {
             _ if event.is_unproved => {
                 tracing::warn!(session, bus, gap_share, "{step}, safe but at an unproved cost")
             }
-            _ => tracing::info!(session, bus, gap_share, "{step}"),
+            _ => tracing::info!(session, bus, gap_share, remedies = reason, "{step}"),
         }
         if event.kind == EventKind::Apply && differs_in.is_some() {
             tracing::warn!(session, differs_in, "the proof is for a case that differs from the network");

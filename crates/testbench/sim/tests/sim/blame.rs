@@ -109,3 +109,11 @@ fn known_issue_a_deep_tree_without_a_solution_names_no_limit() {
     let central = solve_sessions(&case, None, UNWATCHED).unwrap().0.remove(0).reason.unwrap();
     assert!(own.contains("its limit"), "'{own}' names no limit, but {central}");
 }
+
+/// News needs over a minute to cross the tree.
+#[test]
+fn a_session_that_fails_behind_a_congested_link_names_it() {
+    let options = with_script(&script("who = 'all'; session = 1", "'delay', by_s = 2.5"));
+    let reason = crate::unchecked(&sunny(60, 25, 1), &options).1.sessions.remove(0).reason;
+    assert!(reason.as_ref().is_some_and(|reason| reason.contains("is congested")), "{reason:?}");
+}

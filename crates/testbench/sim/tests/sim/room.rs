@@ -391,7 +391,7 @@ fn known_issue_a_proof_that_is_short_exposes_all_the_limits_that_nearly_bind() {
 
 /// The plant can move its voltage by 0.27 pu.
 #[test]
-#[should_panic(expected = "has not converged")]
+#[should_panic(expected = "too wide for any proof")]
 fn known_issue_no_bound_is_proved_for_the_widest_unbalanced_ranges() {
     commit_with_a_silent_device("widest-range");
 }

@@ -1,0 +1,134 @@
+//! Which finding calls for which remedy, and how long it must last first.
+//!
+//! | finding | who acts | remedy |
+//! | --- | --- | --- |
+//! | a limit fails for the ranges | the branch that it came from | declares a [shortfall](feederwide_model::Approach::shortfall) |
+//! | the ranges leave a region | the branch that is cramped | [widens](feederwide_certificate::Tactics::widening) its regions |
+//! | no lower bound, or a gap | an unbalanced tree | tries its next [way](super::bounds) to a bound |
+//! | either of those, or inexact, with room | the tree | pays less for room |
+
+use super::branches::ANSWERING;
+use super::timetable::INSISTING;
+use super::{Situation, Strategy};
+use crate::voting::Failing;
+use feederwide_certificate::{Finding, Obstacle};
+use feederwide_model::{Advice, Instant, Port};
+use std::fmt;
+use std::time::Duration;
+
+/// An inexact relaxation ends the insisting once it has lasted as long in the solver's time, and at least for this long.
+const LEAST_INSISTING: Duration = Duration::from_secs(2);
+/// Insistent room can become usual, and that cheap.
+const MOST_ROOM_CUTS: u8 = 2;
+/// A gap usually closes as the iterate settles, so it must last this many times as long as a missing bound.
+const GAP_PATIENCE: u32 = 2;
+/// A session keeps only its first so many changes.
+const MOST_CHANGES: usize = 16;
+
+/// A remedy that this bus has called for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Change {
+    age: Duration,
+    remedy: &'static str,
+    /// None for a guess that has left no solution.
+    reason: Option<Obstacle>,
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "after {:.1} s it {}: ", self.age.as_secs_f64(), self.remedy)?;
+        match self.reason {
+            Some(obstacle) => obstacle.fmt(out),
+            None => out.write_str("they left no solution"),
+        }
+    }
+}
+
+impl Strategy {
+    /// Takes what the last attempt to vote has found.
+    pub fn set_failing(
+        &mut self,
+        Failing { finding, has_ranges }: Failing,
+        situation: Situation,
+        now: Instant,
+    ) {
+        // Nothing would come back in time in a deep tree, nor reach beyond a host of release 0.4.0.
+        let answer = self.time.answering().filter(|_| self.takes_advice && !self.time.is_deep);
+        let of_cost = answer.and_then(|answer| match finding {
+            Some(Finding::NoLowerBound(_)) => Some(answer),
+            Some(Finding::Gap(_)) => Some(answer * GAP_PATIENCE),
+            _ => None,
+        });
+        let Situation { site, .. } = situation;
+        self.bounds
+            .ladder
+            .follow(of_cost.filter(|_| site.wiring.is_some() && !site.softness.is_best_effort), now);
+
+        let is_inexact = matches!(finding, Some(Finding::Inexact { .. })) && self.approach().is_insistent();
+        let insisting = (INSISTING / situation.time_scale).max(LEAST_INSISTING);
+        let of_inexact = self.time.settling().filter(|_| is_inexact).map(|time| time.max(insisting));
+        let of_room = answer.filter(|_| of_cost.is_some() && situation.names_ranges).or(of_inexact);
+        self.room.follow(of_room.filter(|_| has_ranges && self.room.step < MOST_ROOM_CUTS), now);
+
+        self.obstacle = finding.as_ref().and_then(|finding| finding.proved().err());
+        let (short, cramped) = match finding {
+            Some(Finding::Limit { for_ranges, .. }) => (for_ranges, Vec::new()),
+            Some(Finding::RegionLeft { cramped }) if self.takes_advice => (Vec::new(), cramped),
+            _ => Default::default(),
+        };
+        self.shortfall.set_failing(short, now);
+        self.widening.set_failing(cramped, now + ANSWERING);
+    }
+
+    /// When it next acts on that.
+    pub fn advice_due(&self) -> Option<Instant> {
+        let all = [self.shortfall.due(), self.widening.due(), self.room.due(), self.bounds.ladder.due()];
+        all.into_iter().flatten().min()
+    }
+
+    /// Does so in an open session. Returns whether its approach or its advice has changed.
+    pub fn advise_if_due(&mut self, now: Instant) -> bool {
+        if self.advice_due().is_none_or(|due| due > now) {
+            return false;
+        }
+        let taken = [
+            self.shortfall.step_if_due(now).then_some("has a branch declare more"),
+            self.widening.step_if_due(now).then_some("has a branch widen its regions"),
+            self.room.climb_if_due(now).then_some("pays less for room"),
+            self.bounds.ladder.climb_if_due(now).then(|| self.bounds.way().0),
+        ];
+        taken.into_iter().flatten().for_each(|remedy| self.note(remedy, self.obstacle, now));
+        true
+    }
+
+    pub(super) fn note(&mut self, remedy: &'static str, reason: Option<Obstacle>, now: Instant) {
+        if self.changes.len() < MOST_CHANGES {
+            self.changes.push(Change { age: self.time.age(now), remedy, reason });
+        }
+    }
+
+    /// What this bus has called for in its session, and why.
+    pub fn changes(&self) -> &[Change] {
+        &self.changes
+    }
+
+    /// Takes the `advice` of the neighbour on `port`. Returns whether the iterate that came with it is for the same problem.
+    pub fn hear(&mut self, port: Port, advice: Advice) -> bool {
+        self.shortfall.hear(port, advice.shortfall);
+        self.widening.hear(port, advice.widening);
+        self.room.hear(advice.room_cuts);
+        self.bounds.ladder.hear(advice.bound_tries);
+        self.attempt.hear(advice.restarts) || !self.takes_advice
+    }
+
+    /// Its own advice for that neighbour.
+    pub fn advice(&self, port: Port) -> Advice {
+        Advice {
+            shortfall: self.shortfall.steps(Some(port)),
+            widening: self.widening.steps(Some(port)),
+            room_cuts: self.room.step,
+            bound_tries: self.bounds.ladder.step,
+            restarts: self.attempt.restarts,
+        }
+    }
+}
