@@ -48,7 +48,6 @@ impl Iteration {
             site,
             is_swept: self.stepping != Stepping::Alone,
             has_ranges: self.has_ranges(),
-            names_ranges: self.goes_by_events(),
             time_scale: self.time_scale,
         }
     }

@@ -5,7 +5,7 @@
 //! | a limit fails for the ranges | the branch that it came from | declares a [shortfall](feederwide_model::Approach::shortfall) |
 //! | the ranges leave a region | the branch that is cramped | [widens](feederwide_certificate::Tactics::widening) its regions |
 //! | no lower bound, or a gap | an unbalanced tree | tries its next [way](super::bounds) to a bound |
-//! | either of those, or inexact, with room | the tree | pays less for room |
+//! | inexact, with room | the tree | stops insisting on room |
 
 use super::branches::ANSWERING;
 use super::timetable::INSISTING;
@@ -18,8 +18,6 @@ use std::time::Duration;
 
 /// An inexact relaxation ends the insisting once it has lasted as long in the solver's time, and at least for this long.
 const LEAST_INSISTING: Duration = Duration::from_secs(2);
-/// Insistent room can become usual, and that cheap.
-const MOST_ROOM_CUTS: u8 = 2;
 /// A gap usually closes as the iterate settles, so it must last this many times as long as a missing bound.
 const GAP_PATIENCE: u32 = 2;
 /// A session keeps only its first so many changes.
@@ -67,8 +65,7 @@ impl Strategy {
         let is_inexact = matches!(finding, Some(Finding::Inexact { .. })) && self.approach().is_insistent();
         let insisting = (INSISTING / situation.time_scale).max(LEAST_INSISTING);
         let of_inexact = self.time.settling().filter(|_| is_inexact).map(|time| time.max(insisting));
-        let of_room = answer.filter(|_| of_cost.is_some() && situation.names_ranges).or(of_inexact);
-        self.room.follow(of_room.filter(|_| has_ranges && self.room.step < MOST_ROOM_CUTS), now);
+        self.room.follow(of_inexact.filter(|_| has_ranges), now);
 
         self.obstacle = finding.as_ref().and_then(|finding| finding.proved().err());
         let (short, cramped) = match finding {
@@ -94,7 +91,7 @@ impl Strategy {
         let taken = [
             self.shortfall.step_if_due(now).then_some("has a branch declare more"),
             self.widening.step_if_due(now).then_some("has a branch widen its regions"),
-            self.room.climb_if_due(now).then_some("pays less for room"),
+            self.room.climb_if_due(now).then_some("stops insisting on room"),
             self.bounds.ladder.climb_if_due(now).then(|| self.bounds.way().0),
         ];
         taken.into_iter().flatten().for_each(|remedy| self.note(remedy, self.obstacle, now));

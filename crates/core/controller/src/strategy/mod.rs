@@ -50,8 +50,6 @@ pub(crate) struct Situation<'a> {
     pub is_swept: bool,
     /// Whether ranges or half circles bear on it.
     pub has_ranges: bool,
-    /// Whether its votes name all the ranges of a tree that is not tiny, so that none waits for the swings to rest.
-    pub names_ranges: bool,
     /// How many times as fast as the clock its solver runs.
     pub time_scale: u32,
 }
@@ -66,7 +64,7 @@ pub(crate) struct Strategy {
     tried: Tried,
     shortfall: Branches,
     widening: Branches,
-    /// Its steps lower the price of room.
+    /// Its one step ends the insisting on room.
     room: Ladder,
     bounds: Bounds,
     /// What stood in the way of the last attempt to vote.
@@ -190,7 +188,7 @@ impl Strategy {
         Approach {
             room_price: match age {
                 _ if age < INSISTING && insists => RoomPrice::Insistent,
-                _ if self.room.step > 1 || (age > LATE && self.time.settles_within(age)) => RoomPrice::Cheap,
+                _ if age > LATE && self.time.settles_within(age) => RoomPrice::Cheap,
                 _ => RoomPrice::Usual,
             },
             shortfall: if age < RANGE_PATIENCE {
