@@ -129,3 +129,30 @@ impl Strategy {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{BusId, Site};
+
+    #[test]
+    fn a_region_that_stays_too_narrow_widens_only_its_branch_also_in_the_next_session() {
+        let (site, start) = (Site::new(BusId(1)), Instant::default());
+        let situation = Situation { site: &site, is_swept: false, has_ranges: true, time_scale: 1 };
+        let mut strategy = Strategy { takes_advice: true, ..Strategy::new(start) };
+        let finding = Some(Finding::RegionLeft { cramped: vec![Some(1)] });
+        strategy.set_failing(Failing { finding, has_ranges: true }, situation, start);
+        assert!(!strategy.advise_if_due(start + ANSWERING / 2) && strategy.advise_if_due(start + ANSWERING));
+        let logged = strategy.changes()[0].to_string();
+        assert!(
+            logged.starts_with("after 1.5 s it has a branch widen its regions: what the devices"),
+            "{logged}"
+        );
+
+        let widenings = |strategy: &Strategy| [0, 1].map(|port| strategy.advice(port).widening);
+        let mut failed = strategy.clone();
+        strategy.begin_session(true, false, start);
+        failed.begin_session(false, false, start);
+        assert_eq!([widenings(&strategy), widenings(&failed)], [[0, 1], [0, 0]]);
+    }
+}

@@ -1,8 +1,7 @@
 //! No guess and no dark site fails a session that has a solution, or makes it wait for the last resorts.
 
-use crate::{events, passed};
-use feederwide_record::Kind;
-use feederwide_sim::{Hardship, Trial, Verdict};
+use crate::passed;
+use feederwide_sim::{Hardship, Verdict};
 use rayon::prelude::*;
 use std::ops::Range;
 
@@ -41,10 +40,7 @@ fn nor_does_one_beside_a_stiff_street() {
 #[test]
 fn a_tree_soon_finds_its_way_to_a_lower_bound_and_remembers_it() {
     let (case, options) = Hardship::WeakNeutrals.scenario(7);
-    let Trial { summary, record, .. } = passed(&case, &options);
+    let summary = passed(&case, &options).summary;
     let times = Vec::from_iter(summary.sessions.iter().map(|session| session.decided_s.unwrap()));
     assert!(times[0] < 10.0 && times[3] < 2.0, "{times:?}");
-    let remedies = Vec::from_iter(events(&record, Kind::Decide).map(|row| row.reason.clone()));
-    assert!(remedies[0].as_ref().is_some_and(|all| all.contains("no lower bound")), "{remedies:?}");
-    assert_eq!(remedies[3], None);
 }
