@@ -3,7 +3,7 @@
 //! A vote is sound however old its iterate is. A stale one only leaves the proof less slack, so a small drift is not worth another.
 
 use crate::Solver;
-use feederwide_model::{Approach, Complex, Declaration, MOST_PHASES, Power, Site, Spread, Swing};
+use feederwide_model::{Approach, Complex, Declaration, Leg, MOST_PHASES, Power, Site, Spread, Swing};
 
 /// Each of these makes a drift of 1: a share of a device's rating, a share of the typical price, and a voltage.
 const RATING_SHARE: f64 = 0.01;
@@ -12,7 +12,7 @@ const VOLTAGE_PU: f64 = 0.001;
 /// A high premium shows that the devices bear on a limit that binds, where small moves add up. So a device's move counts so
 /// many more times for each typical price.
 const WEIGHT_PER_PREMIUM: f64 = 10.0;
-/// So does a change of a swing by this share of how far its phasor can go, unless that is below the next.
+/// So does a change of a swing or of the room that is kept, by this share of how far its phasor can go, unless that is below the next.
 const SWING_SHARE: f64 = 0.01;
 const LEAST_SWING_PU: f64 = 1e-5;
 
@@ -75,21 +75,38 @@ impl Solver {
 }
 
 fn spread_drift(now: &Spread, then: &Spread) -> f64 {
-    let choices = |spread: &Spread| (spread.is_none(), spread.exposure, spread.flow_exposure);
-    if choices(now) != choices(then) {
+    // Every field is named, so that a new one is not overlooked.
+    let Spread {
+        towards_limits,
+        kept,
+        flow_mw,
+        window,
+        voltage_pu,
+        current_pu,
+        marks_afterwards,
+        exposure,
+        flow_exposure,
+        up_to_date: _,
+        at_devices_pu: _,
+    } = *now;
+    let has_same_choices = (now.is_none(), window.is_some(), marks_afterwards, exposure, flow_exposure)
+        == (then.is_none(), then.window.is_some(), then.marks_afterwards, then.exposure, then.flow_exposure);
+    if !has_same_choices {
         return f64::INFINITY;
-    }
-    if now.is_none() {
+    } else if now.is_none() {
         return 0.0;
     }
-    let moved = |now: &Swing, then: &Swing, size: f64| {
-        let change = (now.linear - then.linear).abs().max((now.allowance - then.allowance).abs());
-        f64::from(change) / (SWING_SHARE * size + LEAST_SWING_PU)
+    let share = |change: f32, size: f64| f64::from(change.abs()) / (SWING_SHARE * size + LEAST_SWING_PU);
+    let moved = |now: Swing, then: Swing, size| {
+        share(now.linear - then.linear, size).max(share(now.allowance - then.allowance, size))
     };
-    let sizes = [now.voltage_pu, now.voltage_pu, now.current_pu];
-    let legs = now.towards_limits.iter().zip(&then.towards_limits);
+    let sizes = [voltage_pu, voltage_pu, current_pu];
+    let of_limit = |place: usize, kind: usize| {
+        moved(towards_limits[place][kind], then.towards_limits[place][kind], sizes[kind])
+            .max(share(kept[place][kind] - then.kept[place][kind], sizes[kind]))
+    };
     let of_limits =
-        legs.flat_map(|(now, then)| (0..3).map(|kind| moved(&now[kind], &then[kind], sizes[kind])));
-    let of_flow = now.flow_mw.iter().zip(&then.flow_mw).map(|(own, then)| moved(own, then, now.current_pu));
+        (0..Leg::PLACES).flat_map(|place| (0..sizes.len()).map(move |kind| of_limit(place, kind)));
+    let of_flow = [0, 1].map(|way| moved(flow_mw[way], then.flow_mw[way], current_pu));
     of_limits.chain(of_flow).fold(0.0, f64::max)
 }
