@@ -99,6 +99,11 @@ impl<P: Payload> Agreement<P> {
         self.votes.has_abstained() && !self.is_session_over()
     }
 
+    /// Whether that was for an obstacle, and not for want of news.
+    pub fn is_obstructed(&self) -> bool {
+        self.is_abstaining() && self.obstacle.is_some()
+    }
+
     /// The age of the newest session, if that is known.
     pub fn age(&self, now: Instant) -> Option<Duration> {
         Some(self.start?.age(now))

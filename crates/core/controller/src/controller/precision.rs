@@ -2,7 +2,7 @@
 //!
 //! Most sessions can be proved long before the iterate has come to rest. So an unbalanced block begins each session *coarse*: it
 //! holds small news back, and a bus votes again only after a drift. That can keep a hard session from its proof. So a bus whose
-//! attempts to vote go on failing for a round trip *refines* the session, and the agreement tells that to the whole tree.
+//! proof goes on failing for a round trip *refines* the session, and the agreement tells that to the whole tree.
 //! `journal/needless-work.md` has the measurements.
 
 use super::Controller;
@@ -35,14 +35,14 @@ impl Controller {
             && self.tree_wide.wire_version() >= REFINING_VERSION
     }
 
-    /// Refines the session if the bus has failed to vote for too long. Returns when to come back.
+    /// Refines the session if the bus's proof has failed for too long. Returns when to come back.
     pub(super) fn refine_if_due(&mut self, now: Instant) -> Option<Instant> {
         let agreement = &self.voting.agreement;
         let stage = (agreement.session(), agreement.refinements());
         let is_coarse =
             usize::from(agreement.refinements()) < COARSENESS.len() && self.may_have_coarse_blocks();
         let former = self.failing_since.take().filter(|&(then, _)| then == stage);
-        self.failing_since = agreement.is_abstaining().then(|| former.unwrap_or((stage, now)));
+        self.failing_since = agreement.is_obstructed().then(|| former.unwrap_or((stage, now)));
         let (_, since) = self.failing_since.filter(|_| is_coarse)?;
         let due = since + self.iteration.time_left().crossing.unwrap_or_default() * CROSSINGS + WAITS;
         if due <= now {

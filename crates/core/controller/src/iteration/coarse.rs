@@ -44,6 +44,14 @@ impl Iteration {
         (self.range_basis(), self.strategy.steps_for_votes())
     }
 
+    /// Whether some of the session's ranges have yet to reach its spread. Where the votes name them all, one that is cast now
+    /// could not be committed.
+    pub(super) fn awaits_whole_spread(&self) -> bool {
+        let spread = self.solver.spread();
+        let is_partial = !spread.is_none() && spread.up_to_date.iter().any(|&share| share < 1.0);
+        is_partial && self.coarse.share > 0.0 && self.spreads.counts_growth() && !self.strategy.has_reviewed()
+    }
+
     /// Whether this much `news` is worth a message on `link`. Coarseness holds back only the solver's, and no `other_news`.
     pub(super) fn is_worth_telling(&self, link: &Link, news: f64, other_news: f64) -> bool {
         let [least, if_coarse] = if link.is_direct() { LEAST_DIRECT_NEWS } else { LEAST_DISTANT_NEWS };

@@ -108,6 +108,22 @@ fn the_buses_of_a_region_vote_again_only_after_a_drift() {
     assert!(votes.iter().all(|&of_a_bus| of_a_bus < 2.5), "{votes:?}");
 }
 
+/// The votes name all the ranges, so none can be committed before the last of those has been heard of.
+#[test]
+fn nor_do_they_vote_while_news_of_silent_devices_is_on_its_way() {
+    let (buses, depth) = (3000, region_depth(3000, 1));
+    let recipe = Recipe { buses, depth, sessions: 2, start_hour: 19.0, seed: 66002, ..Recipe::default() };
+    let case = generate_region(&recipe, 1).unwrap();
+    let devices = case.sites().iter().flat_map(|site| &site.devices);
+    let silent = Vec::from_iter(devices.step_by(20).map(|device| device.id.0));
+    let fault = crate::script(&format!("session = 1; who = {{ devices = {silent:?} }}"), "'unreachable'");
+    let script = with_script(&format!("lead_in_s = 120\n{fault}"));
+    let options = Options { witnesses: true, period: Duration::from_secs(70), ..script };
+    let summary = passed(&case, &real(25, options)).summary;
+    let votes = summary.work_by_session[1].votes as f64 / buses as f64;
+    assert!(summary.sessions[1].decided_s.is_some() && votes < 2.5, "{votes}, {:?}", summary.sessions);
+}
+
 /// Coarse votes prove these narrow bands only by chance, after 7 to 22 s.
 #[test]
 fn a_session_that_coarse_votes_cannot_prove_is_refined() {
