@@ -34,6 +34,7 @@ A host at rest has about 13 datagrams a second, of 50 bytes with their headers. 
 
 Bold figures are measured, on the radio side of each host, for 120 s after a session: seven hosts with standbys, each behind its own NAT with random ports, with no delay or loss.
 They include keep-alives and handshakes. The hubs ran `wireguard-go`, whose packets are those of the kernel's WireGuard. To get the second row, stop coturn.
+A second run, with the paced queue in the host, gave 1.76, 3.85 and 2.01. Why the last was higher was not traced.
 
 I first meant to stop at the hubs, since TURN's ports seemed to need a directory. But the hubs are one: a host offers its port through the tunnel, and the peer echoes a token from port to port.
 The rest of the wire sees only the addresses in the tunnels. Any search closes the shortcut, so a lease never waits for an allocation. An allocation has a socket of its own, since a server refuses a second one from the same source.
