@@ -38,7 +38,7 @@ const AT_REST: f64 = 1e-3;
 /// A proof needs about this share of the subtree's size to spare, and the ranges' allowance. The bound's tolerance counts towards both.
 const SPARE_SHARE: f64 = 5e-4;
 /// The proof gives away a share of the whole way that the flow can go, even if all of that leads away from the bound. Each step of
-/// a [shortfall](Spread::shortfall) allows for this much of it.
+/// a [shortfall](feederwide_model::Approach::shortfall) allows for this much of it.
 const SHORTFALL_SHARE: f64 = 0.015;
 /// A bound is blamed once it has been missed for so long, at a toll of so many typical prices.
 const PATIENCE_S: f64 = 6.0;

@@ -1,4 +1,4 @@
-//! What a bus leaves undone while its session is [coarse](crate::controller::precision).
+//! What a bus leaves undone while its session is coarse, as `controller/precision.rs` decides.
 
 use super::Iteration;
 use crate::voting::RangeBasis;

@@ -1,4 +1,4 @@
-//! Where the time of a record's sessions went: a row for each tree and session, and [`tables`] that sum those up.
+//! Where the time of a record's sessions went: a row for each tree and session, and [`tables()`] that sum those up.
 //!
 //! A host has finished a phase when the last of its home buses has. One that comes only after the deadline, as at
 //! a dark site, counts for nothing, unless the decision itself was late.
