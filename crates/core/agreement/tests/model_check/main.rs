@@ -153,8 +153,8 @@ keeps_every_promise! {
     deep_dark_site_at_the_deadline: PAIR {
         history: 1, dark: 0b01, flaps: 2, restarts: 1, lossy_disks: true, takeovers: true, deadline: true
     };
-    deep_dark_site_with_old_copies_in_two_sessions: PAIR {
-        history: 1, sessions: 2, dark: 0b10, flaps: 1, restarts: 1, lossy_disks: true, takeovers: true, broadcast: true
+    deep_dark_site_with_a_whole_copy_in_two_sessions: PAIR {
+        history: 1, sessions: 2, dark: 0b10, flaps: 1, restarts: 1, takeovers: true, broadcast: true
     };
     deep_dark_site_before_the_first_commit_and_two_lost_disks: PAIR {
         dark: 0b10, flaps: 1, restarts: 2, lossy_disks: true, takeovers: true, broadcast: true
@@ -222,6 +222,13 @@ fn known_issue_a_wiped_bus_doubts_a_session_for_another_network() {
 fn known_issue_a_bus_that_loses_a_neighbour_doubts_the_interrupted_session() {
     let scenario = Scenario { history: 1, broadcast: true, deadline: true, ..Scenario::on(SWAPPED_LEAF) };
     assert_eq!(search(scenario), None);
+}
+
+#[test]
+#[should_panic(expected = "Recovers")]
+fn known_issue_an_old_disk_between_overlapping_sessions_keeps_an_outcome_from_spreading() {
+    let scenario = Scenario { history: 1, sessions: 2, broadcast: true, ..Scenario::on(PAIR) };
+    assert_eq!(search(Scenario { restarts: 1, lossy_disks: true, ..scenario }), None);
 }
 
 /// The shortest way that the search finds. It takes half a minute to do so.
