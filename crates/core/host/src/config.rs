@@ -174,6 +174,7 @@ impl<T: Tap> Host<T> {
         }
         self.failover.speaks = settings.speaks;
         self.failover.configure(&failover, now.instant);
+        self.queue.uplink.keep_paths(|host| self.failover.has_peer(host));
         self.bound_copies();
         self.announce_timing();
         // The buses' places have changed.
