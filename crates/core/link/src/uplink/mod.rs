@@ -36,6 +36,10 @@ const FIRST_RISE: f64 = 0.02;
 const GREATEST_RISES: [f64; 2] = [0.08, 1.0];
 const SHORTEST_ROUND: Duration = Duration::from_millis(400);
 
+/// A delay that has stayed within this share of itself through so many falls is no queue. A route or a clock has changed.
+const SAME_DELAY_SHARE: f64 = 0.25;
+const FALLS_IN_VAIN: u32 = 2;
+
 /// What the modem is given ahead of its time, so that it never idles.
 const LEAD: Duration = Duration::from_millis(30);
 /// No debt lasts longer than this. No modem holds more, and the rest has been dropped.
@@ -71,6 +75,8 @@ pub struct Uplink {
     cautious_until: Option<Instant>,
     last_queue: Option<(Instant, Duration)>,
     queues: u64,
+    /// The falls in a row that have met the same delay, and the limit before them.
+    falls: (u32, Option<f64>),
 }
 
 /// What an operator can see of that.
@@ -185,6 +191,16 @@ impl Uplink {
         let Some((delivered, at, queue)) = rates.max_by(|one, other| one.0.total_cmp(&other.0)) else {
             return;
         };
+        let is_same = self.last_queue.is_some_and(|(fell_at, last)| {
+            self.clear_at < fell_at && queue.abs_diff(last) < last.mul_f64(SAME_DELAY_SHARE)
+        });
+        self.falls = if is_same { (self.falls.0 + 1, self.falls.1) } else { (1, self.limit) };
+        if self.falls.0 > FALLS_IN_VAIN {
+            self.paths.clear();
+            (self.limit, self.last_queue, self.cautious_until, self.free_at) =
+                (self.falls.1, None, None, now);
+            return;
+        }
         let former = self.limit.unwrap_or(GREATEST_RATE);
         let limit = (SHARE_OF_DELIVERED * delivered).min(SHARE_OF_FORMER * former).max(LEAST_RATE);
         let free_at = at + queue + time_for(self.ledger.bytes_between(at, now), limit);

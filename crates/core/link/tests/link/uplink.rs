@@ -110,3 +110,26 @@ fn no_echo_makes_it_panic_or_stop() {
         assert!(uplink.next_turn(now) - now < Duration::from_secs(3));
     }
 }
+
+#[test]
+fn a_delay_that_slowing_down_does_not_shorten_sets_no_limit() {
+    let (mut uplink, mut echoes) = (Uplink::default(), std::collections::VecDeque::new());
+    let mut limits = Vec::new();
+    for tick in 1..8000_u32 {
+        let now = Instant::default() + TICK * tick;
+        if tick % 16 == 0 {
+            uplink.on_sent(47, true, now);
+            let arrived_at = now + Duration::from_millis(if tick < 3000 { 60 } else { 560 });
+            let (host, held) = (HostId(tick / 16 % 6), Duration::ZERO);
+            echoes.push_back(Echo { host, process: 1, sent_at: now, arrived_at, held });
+        }
+        if let Some(echo) = echoes.pop_front_if(|echo| echo.arrived_at <= now) {
+            uplink.on_echo(echo, now);
+        }
+        if tick > 2000 && uplink.next_turn(now) <= now {
+            uplink.on_sent(BULK.wire_bytes(), false, now);
+        }
+        limits.push(uplink.rate_bit_s(now));
+    }
+    assert!(limits.iter().any(Option::is_some) && limits[4500..].iter().all(Option::is_none));
+}
