@@ -24,12 +24,16 @@ struct Outcome {
 
 /// Ten minutes, with 800 kbit/s offered for the second half of each. The path to host 0 has an `added` delay then.
 fn run(profile: Profile, hosts: u32, seed: u64, added: Duration) -> Outcome {
+    run_busy(profile, hosts, seed, added, |tick| tick / 6000 % 2 == 1)
+}
+
+fn run_busy(profile: Profile, hosts: u32, seed: u64, added: Duration, is_busy: fn(u64) -> bool) -> Outcome {
     let (mut uplink, mut modem, mut outcome) = (Uplink::default(), profile.uplink(), Outcome::default());
     let channel = |from, to| Channel::between_hosts(profile, seed, HostId(from), HostId(to));
     let mut paths = Vec::from_iter((0..hosts).map(|host| [channel(hosts, host), channel(host, hosts)]));
     let (mut echoes, mut newest) = (BTreeMap::new(), vec![Instant::default(); hosts as usize]);
     for tick in 1..120_000 {
-        let (now, is_busy) = (Instant::default() + TICK * tick as u32, tick / 6000 % 2 == 1);
+        let (now, is_busy) = (Instant::default() + TICK * tick as u32, is_busy(tick));
         let mut pass = |train| modem.as_mut().map_or(Some(Duration::ZERO), |it| Some(it.pass(now, train)?.0));
         while let Some(due) = echoes.first_entry().filter(|it| *it.key() <= (now, u64::MAX)) {
             let echo: Echo = due.remove();
@@ -132,4 +136,11 @@ fn a_delay_that_slowing_down_does_not_shorten_sets_no_limit() {
         limits.push(uplink.rate_bit_s(now));
     }
     assert!(limits.iter().any(Option::is_some) && limits[4500..].iter().all(Option::is_none));
+}
+
+#[test]
+#[should_panic(expected = "it has seen the queue")]
+fn known_issue_a_host_that_has_never_rested_sees_no_queue() {
+    let outcome = run_busy(Profile::Narrowband, 6, 0, Duration::ZERO, |_| true);
+    assert!(outcome.queues > 0, "it has seen the queue");
 }
