@@ -43,7 +43,7 @@ The second is LEDBAT with the multiplicative decrease of LEDBAT++, as a rate, an
 
 On `bursty` those took 2.0, 3.6. One host that always has more to send (`link/tests/link/uplink.rs`) uses 89% of 64 kbit/s with a median wait of 0.06 s in the modem, and 0.6 s at most. LEDBAT used 88%, with 0.27 and 1.6 s.
 
-Caution costs a second at 64 kbit/s. We kept it, since without it that test lost heartbeats in the modem, and a modem can slow down at any moment. It now waits longer once a limit is known.
+Caution costs a second at 64 kbit/s. We kept it, since without it that test lost heartbeats in the modem, and a modem can slow down at any moment. It now waits longer once a limit is known. The median was then 7.5 s with it and 6.6 without, on a later solver.
 
 ## What went wrong
 - The rise first doubled in each round up to 100%. A queue shows several rounds late, so the modem overflowed again.
