@@ -64,3 +64,19 @@ fn narrowed_marks_outlast_a_restart() {
     let Trial { summary, record, .. } = passed(&case, &with_silent_devices(&some));
     assert_eq!(summary.sessions[1].exposed, marks(&record).len());
 }
+
+/// With an odd seed, the host that restarts speaks only the last release's wire. It passes no input on, so its tree declares first.
+#[test]
+fn a_tree_with_an_older_host_commits_and_overstates_no_mark() {
+    let restart = script("who = { machine = 1 }; session = 1; after_s = 100; for_s = 2", "'kill'");
+    let options = Options {
+        machines: Some(5),
+        witnesses: true,
+        upgrades: true,
+        seed: 1,
+        ..with_silent_devices(&restart)
+    };
+    let Trial { summary, record, .. } = passed(&case(), &options);
+    assert_eq!(verdicts(&summary.sessions), [Applied; 3]);
+    assert!(record.assumed.iter().any(|row| row.session.0 == 2));
+}
