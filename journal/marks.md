@@ -25,6 +25,9 @@ So one wave from the centre gives every bus a bound, and the commit is such a wa
 
 That is this change alone, on 0.4.0. The opening's 657 marks are of seeds 9100001, 9100002 and 9100004 with [coarse sessions](blocks.md) too. `verify` rejected two commits of 0.4.0 on the first seed, and none now.
 
+Seeds 9100005 and 9100006 were run only afterwards, with the windows, coarse sessions and the narrower ranges of dark sites too. Marks fell from 121 to 45, of which 29 are slack, and no session failed where 0.4.0 failed 5 of 80.
+But the feeders were outside their limits for 416 s against 391, since one small tree took 19 s over a session. So the aims of fewer slack marks than real ones, and of no more such seconds, are both missed.
+
 ### Each part alone
 
 These are seeds 9100001 and 9100004 together, with coarse sessions, and one part switched off in a scratch build. There are 80 tree-sessions.
