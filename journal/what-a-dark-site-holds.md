@@ -75,7 +75,7 @@ Of 621 reachable device-sessions, 33 were left out. Every host is in a group wit
 ### The sweep
 
 Of the twelve seeds, eleven pass. Some of that is the check: `verify` now excuses a whole rating after a restart of the whole tree, or in a session that stays in doubt, since the bus then sees what it would with an old disk.
-It no longer excuses one for a mere start before the first commit. Others may pass by a change of timing. Of 600 new seeds from 8200000000, four fail, and none for a range.
+It no longer excuses one for a mere start before the first commit. Others may pass by a change of timing. Of 600 new seeds from 8200000000, four fail, and none for a range. None fails of 150 from 8300000000 that also have `--sites --failover`.
 
 ### The model check
 
