@@ -60,6 +60,8 @@ Caution costs a second at 64 kbit/s. We kept it, since without it that test lost
 | 25 processes under `tc`, 3,000 buses, 256 kbit/s with a queue of 2 s | 4.6, 2.5, 3.4 | likewise |
 | the same at 64 kbit/s, seed 9301 | 8.7, 5.5, 5.7 | likewise |
 
+With seed 9601, one site dead and later a tenth cut off, all three profiles served every reachable device and stopped the same 858 controllers. Without faults and with `--upgrades`, `narrowband` took 6 to 9 s.
+
 With every link slow and no limit, 400 buses took the same time with and without it on `field`, and within 0.15 s on `bursty`, where caution is sometimes set off in vain.
 150 seeds of `sweep --modems --failover --layout real` passed, and 99 of 100 with `--upgrades --sites` and no standbys.
 

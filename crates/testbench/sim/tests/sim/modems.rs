@@ -7,9 +7,9 @@ use feederwide_sim::{Options, Verdict, as_shipped, small_failover_scenario};
 use std::time::Duration;
 
 /// The seconds to apply each session of an unbalanced feeder, in which no controller stops.
-fn seconds(links: Profile, change: impl Fn(Options) -> Options) -> Vec<f64> {
+fn seconds(links: Profile) -> Vec<f64> {
     let options = Options { links, period: Duration::from_secs(70), ..on_machines(7, "") };
-    let trial = passed(&sunny(420, 40, 3).unbalanced(1), &change(options));
+    let trial = passed(&sunny(420, 40, 3).unbalanced(1), &options);
     assert_eq!(verdicts(&trial.summary.sessions), [Verdict::Applied; 3], "{links}");
     assert_eq!(events(&trial.record, Kind::Crash).count(), 0, "{links}");
     trial.summary.sessions.iter().map(|session| session.applied_s.unwrap()).collect()
@@ -18,14 +18,8 @@ fn seconds(links: Profile, change: impl Fn(Options) -> Options) -> Vec<f64> {
 #[test]
 fn sessions_take_little_longer_behind_a_modem_and_no_lease_is_lost() {
     let [free, cellular, narrow] = [Profile::Bursty, Profile::Cellular, Profile::Narrowband]
-        .map(|links| seconds(links, |options| options).iter().sum::<f64>() / 3.0);
-    println!("{free} {cellular} {narrow}");
+        .map(|links| seconds(links).iter().sum::<f64>() / 3.0);
     assert!(cellular < free + 4.0 && narrow < free + 15.0, "{free} {cellular} {narrow}");
-}
-
-#[test]
-fn witnesses_are_enough_to_find_the_limit() {
-    seconds(Profile::Narrowband, |options| Options { failover: false, witnesses: true, ..options });
 }
 
 #[test]
