@@ -2,6 +2,7 @@
 
 The connected buses of a shard form a *block*. They hand each other their values with no bytes, cipher or timers, step in sweeps and vote in waves.
 [The manual](../docs/develop/blocks.md) has the rules. A warm session needs a third of the steps and votes, and a tenth of the syncs. Hard sessions take longer than they did.
+[A later entry](needless-work.md) cuts an unbalanced block's votes to a quarter again.
 
 **Problem.** In a profile of the daemon, the solver and the certificate had 3% of the time with standbys. The rest treated two buses in one process as if a radio lay between them.
 Tuning had given a factor of two.
