@@ -111,7 +111,7 @@ impl VoteRate {
     /// Waiting an eighth of the time already spent costs a session at most that share.
     /// Votes within the `spare` time would only replace each other, so most of what is left of that is let pass.
     fn interval(&self, age: Duration, spare: Duration) -> Duration {
-        (age / 8).clamp(2 * self.longest, 2 * self.longest + spare / 10).max(spare.saturating_sub(age) * 2 / 3)
+        (age / 8).clamp(self.shortest, self.longest + spare / 10).max(spare.saturating_sub(age) * 2 / 3)
     }
 }
 
