@@ -27,10 +27,12 @@ pub enum Hardship {
     AgedCaps,
     /// The same inverters have no caps, so the second session has no solution until they come back, 3 s after its forecast.
     ReturningInverters,
-    /// Two sites are dark from before the first commit, so their devices may do anything.
+    /// Two sites are dark from before the first commit.
     DarkSites,
     /// The site with the weakest service is.
     DarkWeakSite,
+    /// Two sites die after the first session, and then all the others restart. Nobody knows what those devices hold.
+    ForgottenSites,
     /// Three sites are cut off after the first session, and may keep its setpoints.
     CutOffSites,
     /// A small feeder with transformers and three-phase devices anywhere, whose cost is hard to bound from below.
@@ -70,6 +72,16 @@ impl Hardship {
         match self {
             Self::Offline | Self::WeakNeutrals => {}
             Self::DarkSites => faults.push(lasting(1, 0.0, sites(2), darkness)),
+            Self::ForgottenSites => {
+                let dark = sites(2);
+                let is_live = |machine: &usize| !matches!(&dark, Who::Machines(all) if all.contains(machine));
+                let live = Who::Machines((0..MACHINES).filter(is_live).collect());
+                let restart = lasting(1, 31.0, live, Effect::Kill { disk: DiskDamage::Intact });
+                faults.extend([
+                    Fault { for_s: Some(1.0), ..restart },
+                    lasting(1, 30.0, dark, Effect::SiteDead { disk: DiskDamage::PowerLoss }),
+                ]);
+            }
             Self::CutOffSites => faults.push(lasting(1, 40.0, sites(3), Effect::SiteCutOff {})),
             Self::DarkWeakSite => {
                 let machine =
@@ -90,7 +102,7 @@ impl Hardship {
     }
 
     fn has_dark_sites(self) -> bool {
-        matches!(self, Self::DarkSites | Self::DarkWeakSite | Self::CutOffSites)
+        matches!(self, Self::DarkSites | Self::DarkWeakSite | Self::ForgottenSites | Self::CutOffSites)
     }
 
     fn case(self, seed: u64) -> Case {
