@@ -30,6 +30,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Deep networks](deep-networks.md): margins, corrected votes, equivalent networks and other attempts to save a round trip.
 - [Scenarios](scenarios.md): solving likely forecasts between sessions, to be ready for sudden changes and cold starts.
 - [Sessions that fail](missed-sessions.md): their causes, dropping an iterate that leads nowhere, and when a limit is blamed.
+- [Letting the proof steer](strategy.md): guesses that left no solution, regions that ran out, and remedies for findings in place of a timetable.
 - [A session without a solution](no-solution.md): finding the least excess at bounded prices, so that the right limit is blamed.
 - [Unbalanced feeders](unbalanced.md): a second solver and proof, loads that depend on their voltages, and deep or cold feeders.
 - [Unbalanced sessions of a region](unbalanced-sessions.md): stale totals, cold starts that outlasted the session, and news that can wait.

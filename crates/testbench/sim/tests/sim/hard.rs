@@ -3,9 +3,8 @@
 use crate::passed;
 use feederwide_sim::{Hardship, Verdict};
 use rayon::prelude::*;
-use std::ops::Range;
 
-fn assert_decided_within(hardship: Hardship, seeds: Range<u64>, within_s: f64) {
+fn assert_decided_within(hardship: Hardship, seeds: impl IntoParallelIterator<Item = u64>, within_s: f64) {
     seeds.into_par_iter().for_each(|seed| {
         let (case, options) = hardship.scenario(seed);
         for session in passed(&case, &options).summary.sessions {
@@ -26,14 +25,14 @@ fn a_session_that_gains_a_solution_leaves_the_search_for_the_nearest_miss() {
 }
 
 #[test]
-fn sites_that_are_dark_from_the_start_fail_no_session() {
-    assert_decided_within(Hardship::DarkSites, 1..4, 10.0);
+fn a_weak_site_that_is_dark_from_the_start_fails_no_session() {
+    assert_decided_within(Hardship::DarkWeakSite, 0..3, 10.0);
 }
 
-/// The ranges hardly move the buses whose regions run out.
+/// Their devices count with their whole ratings. In the second seed those hardly move the buses whose regions run out.
 #[test]
-fn nor_does_one_beside_a_stiff_street() {
-    assert_decided_within(Hardship::DarkSites, 14..15, 10.0);
+fn a_branch_widens_its_regions_for_sites_that_may_hold_anything() {
+    assert_decided_within(Hardship::ForgottenSites, [1, 14], 10.0);
 }
 
 /// A wide search finds it no lower bound.
