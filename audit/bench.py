@@ -259,21 +259,22 @@ class Bench:
                 answers, orders = [], []
                 for call in json.loads(await reader.readuntil(b"\n")):
                     device = self.devices_at[call["bus"]][call["device"]]
+                    had_setpoint = device.session is not None
                     answer, is_order = device.serve(call["request"])
                     answers.append(answer)
-                    orders += [(call["bus"], device.session)] if is_order else []
-                for bus, session in dict.fromkeys(orders):
-                    self.take(bus, session)
+                    orders += [(call["bus"], device.session, had_setpoint)] if is_order else []
+                for bus, session, is_in_place in dict.fromkeys(orders):
+                    self.take(bus, session, is_in_place)
                 writer.write(json.dumps(answers).encode() + b"\n")
         writer.close()
 
-    def take(self, bus, session):
+    def take(self, bus, session, is_in_place=False):
         """Notes that some of a bus's devices have been given a session, or released. The others may follow in a later line."""
         devices = self.devices_at[bus].values()
         setpoints = [[device.id, device.p, device.q] for device in devices if session and device.session == session]
         holding = sorted({device.session for device in devices} - {None})
         is_whole = all(device.session == session for device in devices)
-        self.note("order", bus=bus, session=session, setpoints=setpoints, holding=holding, is_whole=is_whole)
+        self.note("order", bus=bus, session=session, setpoints=setpoints, holding=holding, is_whole=is_whole, is_in_place=is_in_place)
         self.following[bus] = session if is_whole else None
         for hook in list(self.before_confirming):
             hook(bus, "apply" if session else "release")

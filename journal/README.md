@@ -88,6 +88,8 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Measured delivery](measured-delivery.md): judging a device by what it does, without false alarms.
 - [One record of a device](device-record.md), one authority to write, and an interface without timers.
 - [The changeover](changeover.md): keeping devices steady between two sessions, and what a lost device or regulator must cost.
+- [Changing a setpoint in place](in-place.md): which bus may release last, and what that costs its neighbours.
+- [What one fault did to a device](one-fault.md): caps without revert values, ramps, halves, holdovers and regulators.
 - [The register](register.md): one list from which every bundle's devices are written.
 - [Devices that poll](polling-clients.md): the changeover and the takeover for IEEE 2030.5 clients, and the choice of libraries.
 - [Devices without timers](devices-without-timers.md): the makes that people own, the probe, and a tenth of the writes.

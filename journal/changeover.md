@@ -1,7 +1,7 @@
 # The changeover
 
 Between two sessions a device is released onto a *bridge*: local settings that keep it between its old and its new power. That holds a solar inverter's real power and any device's reactive power.
-It cannot hold the real power of a battery or a load, since nothing but a setpoint does that, and promise 2 wants every setpoint switched off.
+It cannot hold the real power of a battery or a load, since nothing but a setpoint does that. Those are [changed in place](in-place.md) where the neighbours allow it.
 
 *From outside the repository:* the audit and the script with two Modbus inverters.
 

@@ -25,11 +25,21 @@ def check(function):
 
 def setpoints(record):
     """Each change in a device's setpoint, with the sessions that the new one can be from, or None if there is none."""
-    last = defaultdict(lambda: (None, None, None))
+    last, former = defaultdict(lambda: (None, None, None)), {}
     for change in record.notes["device"]:
-        if last[change["device"]] != (held := (change["p"], change["q"], change["curve"])):
-            last[change["device"]] = held
-            yield change, None if held[:2] == (None, None) else record.sessions_of(change)
+        if last[device := change["device"]] != (held := (change["p"], change["q"], change["curve"])):
+            last[device] = held
+            sessions = None if held[:2] == (None, None) else record.sessions_of(change)
+            if sessions == set() and former.get(device):
+                sessions = half_overwritten(record, change, former[device])
+            former[device] = sessions
+            yield change, sessions
+
+
+def half_overwritten(record, change, former):
+    """The `former` sessions, if one of its powers is still theirs and the other is of a later commit."""
+    real, reactive = (record.sessions_of(change | dict.fromkeys(other)) for other in (("q", "curve"), ("p",)))
+    return next((old & former for old, new in ((real, reactive), (reactive, real)) if old & former and max(new, default=0) > max(former)), set())
 
 
 @check
@@ -41,12 +51,16 @@ def registers_hold_a_commit(record):
 
 @check
 def adjacent_devices_agree(record):
-    """Whenever a device takes a value. Dropping one of its two is the first half of a release."""
+    """Whenever a device takes a value. Dropping one of its two is the first half of a release.
+
+    One that changes in place may do so before another of its own bus, as long as the adjacent buses hold nothing else.
+    """
     following, last = {}, {}
     for change, sessions in setpoints(record):
         before, last[change["device"]], following[change["device"]] = last.get(change["device"], {}), change, sessions
         is_taking = sessions and any(change[name] not in (None, before.get(name)) for name in ("p", "q", "curve"))
-        for bus in [change["bus"], *record.neighbours(change["bus"], max(sessions), change["time"])] if is_taking else []:
+        is_in_place = None not in (before.get("p"), change["p"])
+        for bus in [*[change["bus"]] * (not is_in_place), *record.neighbours(change["bus"], max(sessions), change["time"])] if is_taking else []:
             for other in record.devices_at[bus]:
                 if following.get(other) and not following[other] & sessions:
                     yield f"device {change['device']} took session {max(sessions)} while device {other} held {max(following[other])}"

@@ -41,7 +41,7 @@ pub use calendar::{BootStamp, Clocks};
 pub use interface::{
     Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Stance, Status,
 };
-pub use machine::Agreement;
+pub use machine::{Agreement, Sequel};
 pub use message::{MachineId, Message, OfferedVote, Proposal, Refusal, Verdict, Versions};
 pub use outcomes::{Commit, CostGap, Failure, OUT_OF_TOUCH, Outcomes, Reason};
 pub use recovery::{Informant, KnownCommits, RecoveryReply};

@@ -37,6 +37,8 @@ pub struct Message<S, O> {
     pub awaits_release: bool,
     /// Whether a device of the sender is out of reach, and may keep an older setpoint for long.
     pub is_lingering: bool,
+    /// If the sender puts off its release for that commit until it has the receiver's: how much that spares its devices.
+    pub stake: u16,
     /// That of the offered vote.
     pub stance: Stance,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
@@ -164,6 +166,7 @@ impl<S, O> Default for Message<S, O> {
             is_side_released: false,
             awaits_release: false,
             is_lingering: false,
+            stake: 0,
             stance: Stance::Active,
             blocker: None,
             offered_vote: None,

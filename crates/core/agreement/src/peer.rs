@@ -39,6 +39,7 @@ pub(crate) struct Peer<P: Payload> {
     /// Whether it can apply the commit, and has yet to hear of this bus's release.
     pub awaits_release: bool,
     pub is_lingering: bool,
+    pub stake: u16,
     /// That of its offered vote.
     pub stance: Stance,
     pub blocker: Option<Reason<P::Obstacle>>,
@@ -75,6 +76,7 @@ impl<P: Payload> Peer<P> {
             committed: SessionId(0),
             awaits_release: false,
             is_lingering: false,
+            stake: 0,
             stance: Stance::Active,
             blocker: None,
             offered_vote: None,

@@ -52,7 +52,7 @@ pub use controller::{Border, Config, Controller, InnerLinks};
 pub use device_facts::{DeviceFacts, Lingering};
 pub use devices::{DeviceCondition, LeftOut};
 pub use feederwide_agreement::VoteId;
-pub use feederwide_agreement::{OUT_OF_TOUCH, Phase};
+pub use feederwide_agreement::{OUT_OF_TOUCH, Phase, Sequel};
 pub use feederwide_link::{
     Address, Counters, FRAMING, Identity, Key, LinkKeys, LinkStatus, Origin, Transmission, WIRE_VERSION,
     WireVersions, addressee, version_of,

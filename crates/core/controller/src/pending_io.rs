@@ -47,6 +47,10 @@ impl PendingIo {
         Some(self.open.remove(place).1)
     }
 
+    pub fn get(&self, ticket: Ticket) -> Option<IoRequest> {
+        self.open.iter().find(|(open, _)| *open == ticket).map(|&(_, io_request)| io_request)
+    }
+
     pub fn is_open(&self, io_request: IoRequest) -> bool {
         self.open.iter().any(|(_, open)| *open == io_request)
     }

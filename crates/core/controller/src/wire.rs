@@ -42,7 +42,7 @@ layout! {
 
     struct Message {
         caught_up, subtree, recovery_reply, session, dated, outcomes, chosen, verdict, released, is_side_released,
-        awaits_release, is_lingering, stance, blocker, offered_vote, refinements since 7,
+        awaits_release, is_lingering, stance, blocker, offered_vote, refinements since 7, stake since 7,
     } unsent { versions };
 
     struct Versions { side, landmark, revision, oldest_boot, first_fresh, session, commit };

@@ -26,6 +26,9 @@ pub const UNVISITED: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(3);
 /// A host whose neighbours are up has the lease within this time of its start.
 const LEASE_TIME: Duration = Duration::from_secs(14);
 
+/// The `setGradW` of the default control: all of `setMaxW` in a second. Proofs take a device to be at its default once a control has ended.
+const QUICK_GRADIENT: u16 = 10_000;
+
 /// A battery that moves less than this share of its rating keeps its charge.
 const IDLE_SHARE: f64 = 0.01;
 
@@ -66,6 +69,8 @@ struct Memo {
     /// How many servers have been sent the settings. So a memo changes even if they come back to what it had.
     #[serde(skip)]
     hearings: u32,
+    #[serde(skip)]
+    owners_gradient: Option<u16>,
 }
 
 /// How a server knows its client's settings.
@@ -81,7 +86,8 @@ impl Memo {
     /// Release 0.3.0 passes over what follows the fields that it knows.
     fn encode(self) -> Vec<u8> {
         let further = [self.nameplate.rated, self.nameplate.set].map(|it| it.unwrap_or_default().further);
-        postcard::to_allocvec(&(&self, further, self.is_doubted, self.is_out, self.hearings))
+        let gradients = (self.nameplate.gradient().unwrap_or(0), self.owners_gradient);
+        postcard::to_allocvec(&(&self, further, self.is_doubted, self.is_out, self.hearings, gradients))
             .expect("it has only numbers")
     }
 
@@ -91,7 +97,10 @@ impl Memo {
         let ((further, is_doubted), rest): (([Further; 2], _), _) =
             postcard::take_from_bytes(rest).unwrap_or_default();
         memo.is_doubted = is_doubted;
-        (memo.is_out, memo.hearings) = postcard::from_bytes(rest).unwrap_or_default();
+        let ((is_out, hearings), rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let (gradient, owners_gradient) = postcard::from_bytes(rest).unwrap_or_default();
+        (memo.is_out, memo.hearings, memo.owners_gradient) = (is_out, hearings, owners_gradient);
+        memo.nameplate.set.iter_mut().for_each(|set| set.gradient = gradient);
         for (ratings, further) in
             [&mut memo.nameplate.rated, &mut memo.nameplate.set].into_iter().zip(further)
         {
@@ -126,6 +135,9 @@ pub struct EndDevice {
     pub(crate) nameplate: Nameplate,
     pub(crate) source: Source,
     former_hearings: u32,
+    /// The last `setGradW` that the client has reported and that was not this driver's. A hand-back restores it.
+    owners_gradient: Option<u16>,
+    is_handed_back: bool,
     pub(crate) schedule: Schedule,
     pub(crate) attendance: Attendance,
     pub(crate) mirrors: Mirrors,
@@ -142,7 +154,7 @@ pub struct EndDevice {
     /// The one that the client has been sent, and the one that it was sent before its last poll.
     sent_default_mw: Option<f64>,
     fetched_default_mw: Option<f64>,
-    /// How often new ratings have changed the way in which it is written.
+    /// How often new ratings or a hand-back have changed the way in which it is written.
     pub(crate) rescalings: u64,
     /// Whether the last attempt to send it was a notification that has not been accepted.
     is_default_in_doubt: bool,
@@ -153,7 +165,7 @@ pub struct EndDevice {
 impl EndDevice {
     /// The `memo` is that of a former driver's last [`Reading`].
     pub fn new(setup: Setup, memo: Option<&[u8]>, now: Now) -> Self {
-        let Memo { nameplate, revert, is_doubted, is_out, hearings } = Memo::decode(memo);
+        let Memo { nameplate, revert, is_doubted, is_out, hearings, owners_gradient } = Memo::decode(memo);
         let former_revert = revert.max(setup.timing.revert);
         Self {
             setup,
@@ -162,6 +174,8 @@ impl EndDevice {
             nameplate,
             source: if is_doubted { Source::OldMemo } else { Source::Memo },
             former_hearings: hearings,
+            owners_gradient,
+            is_handed_back: false,
             schedule: Schedule::new(DeviceTiming { revert: former_revert, ..setup.timing }, now),
             attendance: Attendance::new(setup.timing, now.instant),
             mirrors: Mirrors::default(),
@@ -204,6 +218,8 @@ impl EndDevice {
     /// Answers the supervisor, under an operator's `restraint`.
     pub fn carry_out(&mut self, request: Request, restraint: Option<Restraint>, now: Now) -> Answer {
         self.set_clocks(now);
+        let hands_back = restraint == Some(Restraint::HandBack);
+        self.rescalings += u64::from(std::mem::replace(&mut self.is_handed_back, hands_back) != hands_back);
         let fallback_mw = self.fallback_mw(restraint);
         // A lower limit cannot void a proof, so it does not wait until the client is in reach.
         self.default_mw = self.default_mw.min(fallback_mw);
@@ -272,7 +288,15 @@ impl EndDevice {
         let revert = if may_run_longer { self.former_revert } else { self.setup.timing.revert };
         let (is_doubted, is_out) = (self.source == Source::OldMemo, self.condition.is_out());
         let hearings = self.former_hearings.wrapping_add((self.source == Source::Client).into());
-        Memo { nameplate: self.nameplate, revert, is_doubted, is_out, hearings }.encode()
+        Memo {
+            nameplate: self.nameplate,
+            revert,
+            is_doubted,
+            is_out,
+            hearings,
+            owners_gradient: self.owners_gradient,
+        }
+        .encode()
     }
 
     fn measured(&self, nominal_v: Option<f64>, now: Instant) -> Option<(Terminals, bool)> {
@@ -312,6 +336,11 @@ impl EndDevice {
         let own_mw = device.fallback_mw.filter(|_| restraint != Some(Restraint::HandBack));
         let ordered_mw = restraint.and_then(Restraint::cap).and_then(|cap| cap.export_mw);
         own_mw.into_iter().chain(ordered_mw).fold(device.s_max_mva, f64::min)
+    }
+
+    /// The `setGradW` of the default control.
+    pub(crate) fn gradient(&self) -> Option<u16> {
+        if self.is_handed_back { self.owners_gradient } else { Some(QUICK_GRADIENT) }
     }
 
     /// The real power that a default control with this limit tells the device.
@@ -473,6 +502,7 @@ impl EndDevice {
             service: self.condition.service,
             soc: self.condition.soc().filter(|_| self.setup.device.kind == DeviceKind::Battery),
             reading_time: self.attendance.lateness().unwrap_or_default(),
+            ramp_time: self.nameplate.ramp_time(&self.setup.device),
             is_polled: true,
             pending: if let Handover::Pending { change, .. } = self.handover { Some(change) } else { None },
             memo: Some(self.memo(now.instant)),
@@ -539,6 +569,8 @@ impl EndDevice {
         let scales = |this: &Self| this.dialect().ok().map(|dialect| (dialect.real, dialect.reactive));
         let (before, written) = (scales(self), self.real_scale());
         self.nameplate = nameplate;
+        self.owners_gradient =
+            nameplate.gradient().filter(|&it| it != QUICK_GRADIENT).or(self.owners_gradient);
         self.rescalings += u64::from(scales(self) != before || self.real_scale() != written);
         if scales(self) != before {
             self.schedule.withdraw(self.time(now));

@@ -142,6 +142,7 @@ pub(crate) struct Capabilities {
 pub(crate) struct Settings {
     pub modes_enabled: Option<Bits>,
     pub doe_modes_enabled: Option<Bits>,
+    pub set_grad_w: Option<u16>,
     pub set_max_w: Quantity,
     pub set_max_charge_rate_w: Option<Quantity>,
     pub set_max_discharge_rate_w: Option<Quantity>,

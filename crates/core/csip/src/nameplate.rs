@@ -6,6 +6,7 @@ use crate::inbound::{Capabilities, Quantity, Settings};
 use feederwide_model::{Capability, Cone, Device, DeviceKind, HalfCircle, Levels, Resolution};
 use sep2_common::packages::der::{DERControlType as Modes, DOEControlType as AustralianModes};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 pub(crate) const W_PER_MW: f64 = 1e6;
 
@@ -29,6 +30,9 @@ pub(crate) struct Ratings {
     nominal_v: Option<f32>,
     #[serde(skip)]
     pub further: Further,
+    /// `setGradW`, in hundredths of a per cent of `setMaxW` a second. 0 is no limit.
+    #[serde(skip)]
+    pub gradient: u16,
 }
 
 /// The ratings that release 0.3.0 does not know, and that are therefore saved apart from the rest.
@@ -47,6 +51,7 @@ fn size(quantity: Quantity) -> f32 {
 impl From<Capabilities> for Ratings {
     fn from(rated: Capabilities) -> Self {
         Self {
+            gradient: 0,
             modes: Some(rated.modes_supported.0),
             australian_modes: rated.doe_modes_supported.map(|modes| modes.0),
             max_w: size(rated.rtg_max_w),
@@ -69,6 +74,7 @@ impl From<Capabilities> for Ratings {
 impl From<Settings> for Ratings {
     fn from(set: Settings) -> Self {
         Self {
+            gradient: set.set_grad_w.unwrap_or(0),
             modes: set.modes_enabled.map(|modes| modes.0),
             australian_modes: set.doe_modes_enabled.map(|modes| modes.0),
             max_w: size(set.set_max_w),
@@ -169,6 +175,18 @@ impl Nameplate {
         let max_w = (device.s_max_mva * W_PER_MW).ceil() as f32;
         let all = Ratings { modes: Some(!0), australian_modes: Some(!0), max_w, ..Ratings::default() };
         Self { rated: Some(all), set: Some(all) }
+    }
+
+    /// As it has last reported it.
+    pub fn gradient(self) -> Option<u16> {
+        self.set.map(|set| set.gradient)
+    }
+
+    /// How long that takes it from one end of its range to the other.
+    pub fn ramp_time(self, device: &Device) -> Duration {
+        let span = if device.kind == DeviceKind::Battery { 2.0 * WHOLE } else { WHOLE };
+        let gradient = self.gradient().filter(|&gradient| gradient > 0);
+        gradient.map_or(Duration::ZERO, |gradient| Duration::from_secs_f64(span / f64::from(gradient)))
     }
 
     /// Whether it speaks CSIP-AUS.

@@ -17,7 +17,7 @@ use sep2_common::packages::edev::{EndDevice, EndDeviceList, Registration};
 use sep2_common::packages::fsa::{FunctionSetAssignments, FunctionSetAssignmentsList};
 use sep2_common::packages::identification::{Link, ListLink, ResponseRequired};
 use sep2_common::packages::objects::{Error, ErrorReason, EventStatus, EventStatusType};
-use sep2_common::packages::primitives::{HexBinary160, Int16, Int64, String16, Uint32};
+use sep2_common::packages::primitives::{HexBinary160, Int16, Int64, String16, Uint16, Uint32};
 use sep2_common::packages::pubsub::{Notification, Subscription, SubscriptionList};
 use sep2_common::packages::time::{Time, TimeQuality};
 use sep2_common::packages::types::{
@@ -32,6 +32,9 @@ const RARE_POLL: Option<Uint32> = Some(Uint32(300));
 
 /// CSIP-AUS clients are commonly set up to expect this. It is no secret, since the certificate says who a client is.
 const PIN: u32 = 111_115;
+
+/// A control is to be reached in a second. Without this, CSIP-AUS allows for its client's own rate.
+const RAMP_TIME: Option<Uint16> = Some(Uint16(100));
 
 const SUBSCRIBABLE: Option<SubscribableType> = Some(SubscribableType::NonConditionalSubscriptions);
 
@@ -118,6 +121,7 @@ pub(crate) struct Resources {
     pub real: Scale,
     pub is_mode_unknown: bool,
     pub reactive: Option<Scale>,
+    pub gradient: Option<u16>,
     pub poll_s: u32,
     pub opened_s: i64,
     pub now_s: i64,
@@ -284,7 +288,7 @@ impl Resources {
         }
     }
 
-    /// Its identifier changes with its limit, since a client may look no further.
+    /// Its identifier changes with its limit and its gradient, since a client may look no further.
     pub fn default_control(&self, cap_mw: Option<f64>) -> DefaultDERControl {
         let steps = match cap_mw {
             Some(cap_mw) if self.kind == DeviceKind::Solar => self.real.count(cap_mw).cast_unsigned(),
@@ -295,10 +299,14 @@ impl Resources {
             href: Some(self.topic_path(Topic::DefaultControl)),
             mrid: mrid(
                 Family::DefaultControl,
-                self.lfdi.sfdi() << 17 | u64::from(is_share) << 16 | u64::from(steps),
+                u64::from(self.gradient.map_or(0, |it| 1 + it % 127)) << 57
+                    | self.lfdi.sfdi() << 17
+                    | u64::from(is_share) << 16
+                    | u64::from(steps),
             ),
             subscribable: SUBSCRIBABLE,
             der_control_base: cap_mw.map(|cap_mw| self.real_power(cap_mw)).unwrap_or_default(),
+            set_grad_w: self.gradient.map(Uint16),
             ..Default::default()
         }
     }
@@ -364,7 +372,7 @@ impl Resources {
     }
 
     fn modes(&self, power: Power) -> DERControlBase {
-        let mut modes = self.real_power(power.p);
+        let mut modes = DERControlBase { ramp_tms: RAMP_TIME, ..self.real_power(power.p) };
         match self.reactive.map(|scale| (scale, scale.count(power.q))) {
             Some((Scale::Absolute(exponent), steps)) => {
                 modes.op_mod_target_var =

@@ -13,7 +13,7 @@ pub(crate) enum Authority {
     /// It has the lease, and may change them.
     Holding(Tenure),
     /// It keeps up the setpoints that it finds, until then. Its controller has yet to catch up, or no neighbour answers.
-    Renewing { until: Instant },
+    Renewing { until: Instant, is_unrivalled: bool },
     /// With standbys, its lease has ended and it knows of no successor. It keeps up what it finds with its own mark.
     HoldingOver { confirmed_at: Instant, until: Instant, rank: Option<usize>, is_unheld: bool },
     /// Nobody is known to drive them, and it holds them to an operator's cap.
@@ -30,6 +30,7 @@ pub(crate) struct Tenure {
     lease: Lease,
     /// A successor may not have reached the devices yet, so after a pause only the group can say that there is none.
     is_confirmed_since_pause: bool,
+    is_unrivalled: bool,
     renew_until: Instant,
     /// When the leases of all former incarnations had ended, once the bus has been started under this one.
     formers_ended: Option<Instant>,
@@ -64,10 +65,13 @@ impl Authority {
                 formers_renew_until: standbys.map_or(least.formers_renew_until, |others| others.renew_until),
                 is_holdover: false,
                 is_unheld: false,
+                is_unrivalled: tenure.is_unrivalled,
                 others_timing: standbys.map_or(least.others_timing, |others| others.timing),
                 rank: standbys.and_then(|others| others.rank),
             },
-            Self::Renewing { until } => Terms { renew_until: until, is_unheld: true, ..least },
+            Self::Renewing { until, is_unrivalled } => {
+                Terms { renew_until: until, is_unheld: true, is_unrivalled, ..least }
+            }
             Self::HoldingOver { confirmed_at, until, rank, is_unheld } => {
                 Terms { renew_until: until, confirmed_at, is_holdover: true, is_unheld, rank, ..least }
             }
@@ -107,8 +111,12 @@ impl<T: Tap> Host<T> {
         };
         // A standby marks them at once, so that a paused predecessor finds them changed even if it never catches up.
         let is_ready = has_standbys || bus.running.as_ref().is_some_and(|running| running.is_caught_up);
+        let is_unrivalled = is_ready
+            && !has_standbys
+            && !shard.has_second_copy(self.has_seen_second_copy)
+            && self.woke_at.is_none_or(|at| at < shard.components[bus.component].confirmed_at());
         let Some((lease, gained)) = lease.filter(|_| is_ready && !self.may_be_succeeded(place)) else {
-            return Authority::Renewing { until: renew_until };
+            return Authority::Renewing { until: renew_until, is_unrivalled };
         };
         let formers_ended = bus.since.map(|since| since.max(gained));
         let standbys = formers_ended.filter(|_| has_standbys).map(|ended| Standbys {
@@ -122,6 +130,7 @@ impl<T: Tap> Host<T> {
         Authority::Holding(Tenure {
             lease,
             is_confirmed_since_pause: self.is_confirmed_since_pause(lease),
+            is_unrivalled,
             renew_until,
             formers_ended,
             all_heard_since: failover.all_heard_since(shard.home, now),
@@ -144,7 +153,7 @@ impl<T: Tap> Host<T> {
             Some(lease) => {
                 Authority::Releasing { lease, rank: home.and_then(|home| self.failover.rank(home)) }
             }
-            None => Authority::Renewing { until: Instant::NEVER },
+            None => Authority::Renewing { until: Instant::NEVER, is_unrivalled: false },
         }
     }
 

@@ -1,10 +1,10 @@
-//! Capping the devices that nobody is known to drive: those of a shard without a holder, and of buses that are switched out.
+//! Capping the devices that nobody is known to drive: those of a shard that has no holder or is displaced, and of buses that are switched out.
 //!
 //! A cap needs no agreement. So while one is in force for such a bus, it has a supervisor whose only [right](Authority::Capping)
 //! is to put that cap in force. It has no controller, and nothing that it learns is saved.
 
 use crate::authority::Authority;
-use crate::shard::Guard;
+use crate::shard::{Guard, Shard};
 use crate::{Asker, FormerSite, Host, Output, Tap};
 use feederwide_model::{BusId, Epoch, HostId, Instant, Site};
 use feederwide_supervisor::{Answer, DeviceStatus, Output as Supervised, Supervisor};
@@ -49,6 +49,10 @@ impl Cappings {
 
     pub fn statuses(&self, bus: BusId, now: Instant) -> Option<Vec<DeviceStatus>> {
         self.by_bus.get(&bus).map(|own| own.supervisor.statuses(now))
+    }
+
+    pub fn caps(&self, bus: BusId) -> bool {
+        self.by_bus.contains_key(&bus)
     }
 
     /// Whether a shard has any.
@@ -103,15 +107,20 @@ impl<T: Tap> Host<T> {
         self.cappings.by_bus = all;
     }
 
-    /// Whether the shard with this `home` has standbys, and has been without a known holder for a while.
+    /// Whether the shard with this `home` has been without a known holder for a while. Without standbys, it is displaced by a
+    /// rival that may be dead, or only a clock that was ahead.
     pub(crate) fn is_unheld(&self, home: HostId, now: Instant) -> bool {
         self.cappings.unheld.get(&home).is_some_and(|&since| since + WAIT_FOR_HOLDER <= now)
-            && self.failover.holder(home, now).is_none()
+            && self.shards.iter().any(|shard| shard.home == home && self.lacks_holder(shard, now))
+    }
+
+    fn lacks_holder(&self, shard: &Shard, now: Instant) -> bool {
+        shard.is_displaced()
+            || (shard.guard == Guard::Standbys && self.failover.holder(shard.home, now).is_none())
     }
 
     fn note_unheld(&mut self, now: Instant) {
-        let homes = self.shards.iter().filter(|shard| shard.guard == Guard::Standbys).map(|shard| shard.home);
-        let unheld = homes.filter(|&home| self.failover.holder(home, now).is_none());
+        let unheld = self.shards.iter().filter(|shard| self.lacks_holder(shard, now)).map(|shard| shard.home);
         let since = |home| (home, self.cappings.unheld.get(&home).copied().unwrap_or(now));
         self.cappings.unheld = unheld.map(since).collect();
     }

@@ -13,8 +13,11 @@ use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Status};
 use feederwide_failover::Unclaimed;
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER};
-use feederwide_model::{DeviceTiming, Instant, SessionId};
+use feederwide_model::{DeviceTiming, Instant, Measurement, SessionId};
 use std::collections::BTreeMap;
+
+/// The loadings at which a line counts as overloaded. The optimum lies on its rating, and a fuse blows before the end.
+const OVERLOADS: std::ops::Range<f64> = 1.02..5.0;
 
 /// What is left of a lease that has ended.
 #[derive(Clone, Copy)]
@@ -95,6 +98,24 @@ impl<T: Tap> Host<T> {
                         self.schedule.mark(Task::Supervisor(place));
                     }
                 }
+            }
+        }
+    }
+
+    /// Tells the devices beyond the line of the bus at `place` if its meter shows an overload. No controller runs to do that.
+    pub(crate) fn measure_in_holdover(&mut self, place: usize, reading: Measurement, now: Instant) {
+        let Bus { config, shard, .. } = &self.buses[place];
+        let rating_pu = config.site.line.and_then(|line| line.i_max_pu);
+        let is_overloaded =
+            rating_pu.is_some_and(|rating_pu| OVERLOADS.contains(&(reading.i_pu / rating_pu)));
+        let mut beyond =
+            Vec::from_iter((is_overloaded && self.shards[*shard].is_holding_over()).then_some(place));
+        while let Some(place) = beyond.pop() {
+            let Bus { config, shard, .. } = &self.buses[place];
+            let children = config.site.neighbours.iter().skip(1).filter_map(|&bus| self.place_of(bus));
+            beyond.extend(children.filter(|&child| self.buses[child].shard == *shard));
+            if let Some(own) = &mut self.buses[place].supervising {
+                own.supervisor.note_overload(reading.p > 0.0, now);
             }
         }
     }

@@ -263,6 +263,7 @@ impl<T: Tap> Host<T> {
     pub fn on_measurement(&mut self, read_at: Instant, bus: BusId, measurement: Measurement) {
         if let Some(place) = self.place_of(bus) {
             self.tell_controller(place, |controller| controller.on_measurement(read_at, measurement));
+            self.measure_in_holdover(place, measurement, read_at);
         }
     }
 

@@ -36,7 +36,6 @@ pub(crate) struct Partings {
     insisted_on: BTreeSet<BusId>,
     /// Any cap that each of their devices has been left, since no order explained it.
     pub unexplained: BTreeMap<DeviceId, Option<f64>>,
-    /// They all began together.
     releases: BTreeMap<BusId, Release>,
 }
 
@@ -200,11 +199,13 @@ impl<T: Tap> Host<T> {
         if self.partings.releases.values().all(|release| release.until <= now) {
             self.partings.repeat_unfinished(&self.cappings.former_sites, now);
             let has_ended = self.partings.end_releases(out);
-            self.release_former_sites(now, out);
+            self.release_former_sites(true, now, out);
             // The two share a driver.
             if has_ended || self.partings.has_releases() {
                 self.cappings.end(None, out);
             }
+        } else {
+            self.release_former_sites(false, now, out);
         }
         let mut releases = std::mem::take(&mut self.partings.releases);
         for (&bus, Release { supervisor, epoch, equipment, home, left, began, until }) in &mut releases {
@@ -239,11 +240,15 @@ impl<T: Tap> Host<T> {
         self.partings.releases = releases;
     }
 
-    fn release_former_sites(&mut self, now: Instant, out: &mut Vec<Output>) {
+    /// A client that is slow to poll must not hold up other buses. But unless the driver `is_fresh`, those wait that it has requests for.
+    fn release_former_sites(&mut self, is_fresh: bool, now: Instant, out: &mut Vec<Output>) {
         let Some(timing) = self.settings.devices else { return };
         let mut sites = std::mem::take(&mut self.partings.sites);
         let has_lease = |former: &mut FormerSite| matches!(self.authority_over_former(former.home, now), Authority::Releasing { lease, .. } if now < lease.expires);
-        for FormerSite { site, home } in Vec::from_iter(sites.extract_if(.., has_lease)) {
+        let is_busy = |bus| self.partings.is_releasing(bus) || self.cappings.caps(bus);
+        let can_begin =
+            |former: &mut FormerSite| (is_fresh || !is_busy(former.site.bus)) && has_lease(former);
+        for FormerSite { site, home } in Vec::from_iter(sites.extract_if(.., can_begin)) {
             let is_emptied = home.is_some_and(|home| self.shards.iter().all(|shard| shard.home != home));
             out.extend(is_emptied.then_some(Output::LeasedUnsupplied(site.bus)));
             let mut supervisor = Supervisor::new(&site.devices, &[], timing, now);

@@ -143,6 +143,7 @@ impl<T: Tap> Host<T> {
                 }
                 out.push(Output::Ordered(from, order));
             }
+            Action::Sequel(ticket, sequel) => self.tell_supervisor(place, |own| own.go_on(ticket, sequel)),
             Action::ProbeDevices => self.tell_supervisor(place, Supervisor::probe),
             Action::Shed(overload) => self.tell_supervisor(place, |supervisor| supervisor.shed(overload)),
             Action::Allow(leeways) => self.tell_supervisor(place, |supervisor| supervisor.allow(&leeways)),
@@ -151,6 +152,11 @@ impl<T: Tap> Host<T> {
                     bus.write_held(&mut self.disk, now, out);
                 }
                 bus.note_outcome(&event);
+                if let (EventKind::Converged | EventKind::Apply, Some(own)) =
+                    (event.kind, &mut bus.supervising)
+                {
+                    own.supervisor.note_left_out(&event.left_out, event.kind == EventKind::Apply);
+                }
                 let running = bus.running.as_ref().filter(|_| event.kind == EventKind::Failed);
                 let cause = running.and_then(|running| running.controller.status(now).cause);
                 if let (Some(Cause::Limit | Cause::Unproved | Cause::Inexact), Some(own)) =
@@ -235,6 +241,9 @@ impl<T: Tap> Host<T> {
                     out.push(Output::DeviceProblem(id(position), problem))
                 }
                 Supervised::Confirmed(ticket) => self.tell_controller(place, |own| own.on_done(ticket)),
+                Supervised::PutOff(ticket, stake) => {
+                    self.tell_controller(place, |own| own.on_put_off(ticket, stake))
+                }
                 // A controller that boots later has the devices probed.
                 Supervised::Facts(position, facts) => {
                     self.tell_controller(place, |own| own.on_device(now, position, facts))

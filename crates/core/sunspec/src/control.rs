@@ -250,7 +250,10 @@ impl Control {
     /// Between two writes it would seem to hold a setpoint, which no timer ends. So this makes one, if the device takes that.
     pub async fn move_cap(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
         let Some(&(reverted, cap)) = self.settings.first() else { return Ok(()) };
-        writer.try_span([self.value, reverted], cap, |quirks| &mut quirks.takes_pairs).await.map(drop)
+        writer
+            .try_span(&[(self.value, cap), (reverted, cap)], |quirks| &mut quirks.takes_pairs)
+            .await
+            .map(drop)
     }
 
     /// The cap to which it is set to revert, in counts, and whether that is tighter than the one that it is to keep.

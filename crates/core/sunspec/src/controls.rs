@@ -35,6 +35,12 @@ pub(crate) struct Controls {
     pub idle_ramp: Option<Register>,
     /// The limit that keeps the fallback cap, unless `real` does that too. It is lifted while a setpoint is in force.
     pub separate_cap: Option<Control>,
+    /// The limit beside an inverter's `WSet`, if it has no value to revert to. An operator's cap [stands](crate::standing) in it.
+    pub plain_limit: Option<Control>,
+    /// The cap that does, in counts, and whether that is tighter than the orders would have it.
+    pub standing_cap: Option<(i32, bool)>,
+    /// The receipt to leave before a cap takes the place of a limit.
+    pub due_receipt: Option<(Register, i32)>,
     /// An operator's cap.
     pub order: Cap,
     /// That on export, in a device with timers. The separate limit is lifted no further for parking, since the setpoint's timer may run out first.
@@ -215,12 +221,13 @@ impl Controls {
                 .await?
                 .map_or(capability.p_max, |limit| limit.min(capability.p_max));
         }
-        let kept_cap = self.keeper_of_cap().kept_cap(device).await?;
+        let keeper = self.standing_cap.and(self.plain_limit.as_ref()).unwrap_or(self.keeper_of_cap());
+        let kept_cap = self.standing_cap.or(self.keeper_of_cap().kept_cap(device).await?);
         Ok(Reading {
             kept_cap: kept_cap.map(|(counts, _)| counts),
             tighter_cap_mw: kept_cap
                 .filter(|&(_, is_tighter)| is_tighter)
-                .map(|(counts, _)| (f64::from(counts) + 0.999) * self.keeper_of_cap().levels.step),
+                .map(|(counts, _)| (f64::from(counts) + 0.999) * keeper.levels.step),
             cap_mw: Some(cap_mw),
             limit_mw,
             contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },
@@ -253,6 +260,13 @@ impl Controls {
     }
 
     pub async fn write(&self, writer: &mut Writer<'_>, change: Change) -> Result<(), Fault> {
+        if let (
+            Some((timer, receipt)),
+            Change::Hold(..) | Change::Park(_) | Change::Adjust(_) | Change::Fallback,
+        ) = (self.due_receipt, change)
+        {
+            crate::receipt::leave(writer, timer, receipt).await?;
+        }
         match change {
             Change::Claim(claim) => {
                 let timer_s = claim.0.cast_signed();
@@ -276,6 +290,11 @@ impl Controls {
                         self.real.move_cap(writer).await?;
                     }
                     self.real.drop_former_cap(writer).await?;
+                }
+                if self.real.read(writer.device).await?.is_in_force {
+                    // A value then takes effect as it is written.
+                    writer.confirm_lease().await?;
+                    self.overwrite(writer, setpoint, shed_mw).await?;
                 }
                 let real_counts = self.clear_way(writer, setpoint, shed_mw).await?;
                 writer.confirm_lease().await?;
@@ -407,6 +426,37 @@ impl Controls {
     /// Those of real and of reactive power.
     fn of_setpoint(&self) -> impl Iterator<Item = &Control> {
         std::iter::once(&self.real).chain(&self.reactive)
+    }
+
+    /// Changes both powers of a setpoint that is in force in one write, if the device takes that.
+    async fn overwrite(
+        &self,
+        writer: &mut Writer<'_>,
+        setpoint: Setpoint,
+        shed_mw: Option<f64>,
+    ) -> Result<(), Fault> {
+        let (real, Some(reactive)) = (&self.real, self.spanned_reactive()) else { return Ok(()) };
+        if writer.quirks.takes_spans == Some(true)
+            && real.read(writer.device).await?.is_set_up
+            && reactive.read(writer.device).await?.is_set_up
+        {
+            let mut values = [
+                (real.enable, ENABLED),
+                (real.value, real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?),
+                (reactive.enable, ENABLED),
+                (reactive.value, reactive.counts_of(setpoint.q)?),
+            ];
+            values.sort_by_key(|(register, _)| register.address);
+            writer.try_span(&values, |quirks| &mut quirks.takes_whole_setpoints).await?;
+        }
+        Ok(())
+    }
+
+    /// The control of reactive power, if one write can reach it together with that of real power.
+    fn spanned_reactive(&self) -> Option<&Control> {
+        self.reactive
+            .as_ref()
+            .filter(|reactive| self.real.cap.is_none() && reactive.enable.is_beside(self.real.enable))
     }
 
     /// Writes all of a setpoint that has no effect yet. Returns its real power, in counts.
@@ -544,14 +594,10 @@ impl Controls {
 
     /// Sets the switches of real and of reactive power in one write, if the device takes that. Returns whether it did.
     async fn switch_both(&self, writer: &mut Writer<'_>, to: i32) -> Result<bool, Fault> {
-        let Some(reactive) = self
-            .reactive
-            .as_ref()
-            .filter(|reactive| self.real.cap.is_none() && reactive.enable.is_beside(self.real.enable))
-        else {
-            return Ok(false);
-        };
-        writer.try_span([self.real.enable, reactive.enable], to, |quirks| &mut quirks.takes_spans).await
+        let Some(reactive) = self.spanned_reactive() else { return Ok(false) };
+        writer
+            .try_span(&[(self.real.enable, to), (reactive.enable, to)], |quirks| &mut quirks.takes_spans)
+            .await
     }
 
     /// The cap comes back before the setpoint goes, unless that is the switch to `keep`. A control that fails does not keep the others in force,

@@ -137,6 +137,12 @@ async fn controls_704(
         volt_var,
         ramp: ramp.filter(|_| has_own_ramp),
         idle_ramp: ramp.filter(|_| may_borrow_ramp),
+        plain_limit: limit().filter(|limit| {
+            let can_revert = limit.timer.and(limit.reversion).is_some();
+            device.kind == DeviceKind::Solar && device.has_timer() && is_limit_idle && !can_revert
+        }),
+        standing_cap: None,
+        due_receipt: None,
         separate_cap,
         order: Cap::default(),
         ceiling_mw: None,
@@ -198,6 +204,9 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
         displaced: vars().filter(|_| had_free_q(device, vars_timer_s)),
         ramp: None,
         idle_ramp: None,
+        plain_limit: None,
+        standing_cap: None,
+        due_receipt: None,
         separate_cap: None,
         order: Cap::default(),
         ceiling_mw: None,

@@ -15,6 +15,7 @@
 //! | `functions` | where each model keeps a control function |
 //! | `control` | setting, reading and releasing one quantity |
 //! | `pinning` | a cap in a control that has no value to revert to |
+//! | `standing` | a cap in such a limit beside `WSet` |
 //! | `volt_var` | reactive power that follows a curve |
 //! | `controls` | all the quantities of one device, and its fallback cap |
 //! | `ramp` | the ramp that a changeover borrows |
@@ -55,6 +56,7 @@ mod ratings;
 mod receipt;
 mod rivals;
 mod service;
+mod standing;
 mod stepper;
 mod unit;
 mod volt_var;

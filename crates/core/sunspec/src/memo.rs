@@ -9,7 +9,8 @@ use crate::models::Models;
 use crate::owner::OwnersLimit;
 use crate::ramp::RampMemo;
 use crate::ratings::PowerLimit;
-use crate::receipt;
+use crate::receipt::{self, LimitReceipt};
+use crate::standing::Standing;
 use crate::volt_var::InstalledCurve;
 use feederwide_model::{Device, Instant};
 use feederwide_supervisor::{Cap, Restraint};
@@ -51,6 +52,8 @@ pub(crate) struct Memo {
     displacements: u32,
     #[serde(skip)]
     had_rivals: bool,
+    #[serde(skip)]
+    pub standing: Option<Standing>,
 }
 
 /// Whose the `WMaxLimPct` beside `WSet` is.
@@ -70,9 +73,10 @@ enum Limit {
 impl Memo {
     pub fn open(bytes: &[u8]) -> Option<Self> {
         let (memo, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
-        let (owners_limit, ramp, curve, is_pinned, displacements) =
-            postcard::from_bytes(rest).unwrap_or_default();
-        Some(Self { owners_limit, ramp, curve, is_pinned, displacements, ..memo })
+        let ((owners_limit, ramp, curve, is_pinned, displacements), rest) =
+            postcard::take_from_bytes(rest).unwrap_or_default();
+        let standing = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { owners_limit, ramp, curve, is_pinned, displacements, standing, ..memo })
     }
 
     pub fn seal(&self) -> Option<Vec<u8>> {
@@ -84,6 +88,7 @@ impl Memo {
             &self.curve,
             self.is_pinned,
             self.displacements,
+            self.standing,
         ))
         .ok()
     }
@@ -161,6 +166,10 @@ impl Memo {
         cap_mw: Option<f64>,
     ) -> Result<(), Fault> {
         let Some(limit) = separate_limit(device, controls) else { return Ok(()) };
+        let receipt = LimitReceipt::find(unit, models).await?;
+        if controls.plain_limit.is_some() && (self.standing.is_some() || receipt.held().is_some()) {
+            return Ok(());
+        }
         let snapshot = unit.snapshot(&limit_registers(models)).await?;
         let found @ [counts, reverted, timer_s, afterwards, _] = std::array::from_fn(|nth| snapshot[nth].1);
         // The driver gives it a claim as its timer, and two claims differ by less than half.
@@ -169,6 +178,12 @@ impl Memo {
         let has_claim = timer_s > 0 && (is_near(claim_s) || timer_s == bridge::timer_under(claim_s));
         let now_mw = limit.now(unit).await?;
         let reverts_to_on = afterwards == ENABLED;
+        if let (Limit::Unused | Limit::Own, Some(Some(counts)), true) =
+            (self.limit, receipt.foreign, reverts_to_on)
+        {
+            let (values, mw) = ([counts, counts, 0, DISABLED, ENABLED], f64::from(counts) * limit.step_mw);
+            self.limit = Limit::Foreign { values, mw, is_displaced: true };
+        }
         self.limit = match self.limit {
             Limit::Foreign { values, mw, is_displaced } if values != found => {
                 let may_be_ours = match cap_mw {
@@ -216,13 +231,28 @@ impl Memo {
     }
 
     /// A foreign limit beside `WSet` is left alone, or is put back once the `controls` have no cap to keep in it.
-    pub fn respect_limit(&mut self, models: &Models, device: &Device, controls: &mut Controls) {
+    pub async fn respect_limit(
+        &mut self,
+        unit: &mut Connection,
+        models: &Models,
+        device: &Device,
+        controls: &mut Controls,
+        is_ours: bool,
+    ) -> Result<(), Fault> {
         if separate_limit(device, controls).is_none() {
-            return;
+            return Ok(());
         }
+        if let Some(limit) = controls.plain_limit.take() {
+            self.standing = Standing::plan((self.standing, is_ours), unit, models, &limit, controls).await?;
+            controls.plain_limit = Some(limit);
+            return Ok(());
+        }
+        let receipt = LimitReceipt::find(unit, models).await?;
         match (&mut self.limit, controls.separate_cap.is_some()) {
-            (Limit::Foreign { mw, is_displaced, .. }, true) => {
+            (Limit::Foreign { values: [counts, _, timer_s, ..], mw, is_displaced }, true) => {
                 *is_displaced = true;
+                controls.due_receipt =
+                    receipt.due(receipt::for_limit(Some(*counts))).filter(|_| *timer_s == 0);
                 if controls.ceiling_mw.is_some() {
                     controls.capability.p_max = controls.capability.p_max.min(*mw);
                     controls.lifted_mw = *mw;
@@ -243,6 +273,10 @@ impl Memo {
             }
             (_, false) => {}
         }
+        if controls.separate_cap.is_none() {
+            controls.leftovers.extend(receipt.held().map(|timer| (timer, 0)));
+        }
+        Ok(())
     }
 }
 

@@ -18,6 +18,8 @@ pub(crate) struct Quirks {
     pub needs_function_6: Option<bool>,
     /// Whether it takes a write that spans points which it may not let be written, once that has been tried.
     pub takes_spans: Option<bool>,
+    /// Likewise one that reaches on to the value of reactive power.
+    pub takes_whole_setpoints: Option<bool>,
     /// Likewise one of a limit together with the value that this reverts to.
     pub takes_pairs: Option<bool>,
     /// Likewise a slow `WRmp`.

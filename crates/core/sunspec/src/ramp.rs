@@ -98,6 +98,12 @@ impl RampMemo {
         Ok(self.own.filter(|&own| own != RELEASED_RAMP).map(spare))
     }
 
+    /// How long its own ramp takes a battery from one end of its range to the other.
+    pub fn own_time(&self) -> Duration {
+        let per_cent = self.own.and_then(|own| u32::try_from(own).ok());
+        per_cent.and_then(|per_cent| Duration::from_secs(200).checked_div(per_cent)).unwrap_or_default()
+    }
+
     pub fn note_lent(&mut self, ramp: &mut SpareRamp, now: Instant) {
         self.is_owed = true;
         ramp.is_due = *self.lent_at.get_or_insert(now) + LENT_FOR <= now;

@@ -224,7 +224,7 @@ impl Unit {
             *controls = self.find_controls(connection, models).await?;
         }
         let (memo, hands_back) = (self.memo.get_or_insert_default(), restraint == Some(Restraint::HandBack));
-        memo.respect_limit(models, &device, controls);
+        memo.respect_limit(connection, models, &device, controls, is_ours).await?;
         if let Some(curves) = &controls.spares.curves {
             curves.note_installed(connection, claim, &mut memo.curve).await?;
             controls.spares.installed.clone_from(&memo.curve);
@@ -343,6 +343,8 @@ impl Unit {
         memo.is_pinned = controls.real.pinned_under(connection).await?.is_some();
         memo.ramp.has_refused_receipt |= self.quirks.takes_receipts == Some(false);
         reading.memo = memo.seal();
+        reading.ramp_time = memo.ramp.own_time();
+        reading.renews_in_parts = reading.contents.values.curve.is_some() && !connection.line.takes_bursts();
         // That is about the case's cap. An order that the device cannot keep by itself is shown as not lasting.
         reading.fallback_problem.take_if(|_| {
             self.target.under(self.restraint).device.fallback_mw != self.target.device.fallback_mw

@@ -100,20 +100,16 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Gives two registers of one model a value in one write, with all between them as it was. Returns whether the device took it.
-    /// That is remembered in this `quirk`.
-    pub async fn try_span(
-        &mut self,
-        ends @ [first, last]: [Register; 2],
-        value: i32,
-        quirk: Quirk,
-    ) -> Result<bool, Fault> {
+    /// Gives registers of one model these `values` in one write, with all between them as it was. They come in the order of their
+    /// addresses. Returns whether the device took it. That is remembered in this `quirk`.
+    pub async fn try_span(&mut self, values: &[(Register, i32)], quirk: Quirk) -> Result<bool, Fault> {
+        let (first, last) = (values[0].0, values[values.len() - 1].0);
         if *quirk(self.quirks) == Some(false) {
             return Ok(false);
         }
         let word = |address| first.word_at(address);
         let mut span = self.device.snapshot(&Vec::from_iter((first.address..last.end()).map(word))).await?;
-        for end in ends {
+        for &(end, value) in values {
             let words = span[usize::from(end.address - first.address)..].iter_mut();
             words.zip(end.encode(value)).for_each(|(word, new)| word.1 = new.cast_signed().into());
         }
@@ -131,9 +127,10 @@ impl Writer<'_> {
             Ok(before) => (before, true),
         };
         // It may have carried out a part.
-        let found = self.device.snapshot(&ends).await?;
-        self.settle(&Vec::from_iter(found.iter().copied().filter(|&(_, found)| found == value)), before);
-        *quirk(self.quirks) = Some(is_accepted && found.iter().all(|&(_, found)| found == value));
+        let found =
+            self.device.snapshot(&Vec::from_iter(values.iter().map(|&(register, _)| register))).await?;
+        self.settle(&Vec::from_iter(found.iter().copied().filter(|found| values.contains(found))), before);
+        *quirk(self.quirks) = Some(is_accepted && found == values);
         Ok(*quirk(self.quirks) == Some(true))
     }
 

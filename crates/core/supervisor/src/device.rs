@@ -4,6 +4,8 @@ mod bridging;
 mod ending;
 mod halves;
 mod readings;
+mod relief;
+mod replacing;
 mod restraint;
 mod unclaimed;
 mod unexplained;
@@ -19,6 +21,7 @@ use crate::fitness::Fitness;
 use crate::holdover::Renewals;
 use crate::lapse::Lapse;
 use crate::permit::{Permit, has_own_marks, mark_after};
+use crate::ramping::Ramping;
 use crate::shedding::Shedding;
 use crate::status::Reporter;
 use crate::{
@@ -30,6 +33,7 @@ use feederwide_model::{
     Capability, ControlMode, Device, DeviceId, DeviceKind, DeviceTiming, InjectionRange, Instant, KW_PER_MW,
     Levels, Power, Resolution, tolerance,
 };
+use replacing::Replacing;
 use std::time::Duration;
 use wanted::Wanted;
 
@@ -181,8 +185,10 @@ pub(crate) struct DeviceVisits {
     judge: Judge,
     pub ability: Ability,
     conduct: ConductWatch,
+    ramping: Ramping,
     found: Found,
     pub shedding: Shedding,
+    pub relief: relief::Relief,
     restrained: restraint::Restrained,
     /// Whether its host may have lost orders, and whether that is known not to matter here.
     doubt: Option<crate::Doubt>,
@@ -197,6 +203,8 @@ pub(crate) struct DeviceVisits {
     bridged_at: Option<Instant>,
     /// Whether it has failed to take one. It then gets only the simplest.
     has_refused_bridge: bool,
+    replacing: Replacing,
+    has_missed_in_place: bool,
     adjusted: Adjusted,
     /// Whether the last write was to park it, or to keep it so.
     is_parking: bool,
@@ -251,8 +259,10 @@ impl DeviceVisits {
             judge: Judge::default(),
             ability: Ability::default(),
             conduct: ConductWatch::default(),
+            ramping: Ramping::new(device),
             found: Found::default(),
             shedding: Shedding::new(device),
+            relief: Default::default(),
             restrained: Default::default(),
             doubt: None,
             is_cap_explained: false,
@@ -262,6 +272,8 @@ impl DeviceVisits {
             bridging: None,
             bridged_at: device.has_timer().then_some(now),
             has_refused_bridge: false,
+            replacing: Replacing::No,
+            has_missed_in_place: false,
             adjusted: Adjusted::default(),
             is_parking: false,
             reporter: Reporter::new(position, device.id, now),
@@ -293,6 +305,8 @@ impl DeviceVisits {
         (self.ability, self.recalled_age) =
             (Ability::recalled(record.learnt, now), Duration::from_secs(record.cap_age_s.into()));
         self.lapse.faults = record.timer_faults;
+        self.ramping.set_time(Duration::from_secs(record.ramp_s.into()));
+        self.reporter.set_ramping(self.ramping.reach(now), &mut Vec::new());
         self.reporter.recall(record);
     }
 
@@ -330,6 +344,7 @@ impl DeviceVisits {
             // What was shed from another setpoint may be above this one.
             (self.adjusted, self.found.is_following) = (Adjusted::default(), false);
             (self.judge, self.reporter.status.delivery) = (Judge::default(), None);
+            self.replacing = Replacing::No;
         }
         // A hand-back meets a goal too, but says nothing of what the device holds.
         let (goal, is_released) = (self.goal(), is_met && ordered == Goal::Release);
@@ -506,6 +521,10 @@ impl DeviceVisits {
         let outlasts_wait = lingering.is_some() && self.lapse.may_linger(now, terms);
         self.reporter.has_long_timer = outlasts_wait && self.lapse.has_long_timer(terms);
         self.reporter.set_prospects(lingering, outlasts_wait, self.restrained.bars_setpoints(), turn.out);
+        if self.is_failing && self.lapse.has_lapsed(now, terms) {
+            self.ramping.note(None, now);
+        }
+        self.reporter.set_ramping(self.ramping.reach(now), turn.out);
         self.reporter.record.learnt = self.ability.learnt;
         if self.device.has_timer() {
             self.reporter.record.timer_faults = self.lapse.faults;

@@ -133,6 +133,12 @@ pub struct Reading {
     pub service: Service,
     /// Likewise a battery's state of charge, from 0 to 1.
     pub soc: Option<f64>,
+    /// How long its own ramp takes from one end of its range to the other.
+    #[serde(default)]
+    pub ramp_time: Duration,
+    /// Whether a renewal takes a request for each power, so that a death in between leaves one alone for as long as renewals are apart.
+    #[serde(default)]
+    pub renews_in_parts: bool,
     /// A mode of its own that is on, and may override a setpoint.
     pub conflict: Option<String>,
     /// Why its ratings cannot be trusted. It then gets an operator's caps, and no session's setpoint.

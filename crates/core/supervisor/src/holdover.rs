@@ -21,6 +21,8 @@ pub(crate) struct Renewals {
     /// Each write since the lease was confirmed that may have started the timer: when, and at most how long after the last.
     unconfirmed: Vec<(Instant, Duration)>,
     due: Instant,
+    /// When one is due sooner, while the lease is held. Without that each is counted, or nobody confirms it.
+    pub close: Option<Instant>,
     /// When the last was asked for, and the timer that it has started.
     started: (Instant, DeviceTiming),
     /// The least and the most time from that to the next, in a holdover.
@@ -45,7 +47,7 @@ impl Renewals {
 
     pub fn due(&self, terms: Terms) -> Instant {
         if !terms.is_holdover {
-            return self.due;
+            return self.close.filter(|&at| at < terms.change_until).map_or(self.due, |at| at.min(self.due));
         }
         let ((asked, timer), [least, most]) = (self.started, self.interval);
         let covered = most.saturating_mul(self.left(timer, terms));

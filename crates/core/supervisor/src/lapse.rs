@@ -103,6 +103,11 @@ impl Lapse {
         self.unsettled_until = self.unsettled_until.max(sent_by + self.timing.write_delay);
     }
 
+    /// Whether such a write may yet land.
+    pub fn expects_write(&self, now: Instant) -> bool {
+        now < self.unsettled_until
+    }
+
     /// A write that has landed, or is expected, may have restarted the timer.
     pub fn note_timer_started(&mut self, now: Instant) {
         self.timer_started_by = Some(now.max(self.unsettled_until));

@@ -14,9 +14,11 @@
 //! | `delivery` | whether it is measured to do as it is told |
 //! | `ability` | what sessions can count on it for, after that |
 //! | `conduct` | what it does without a setpoint |
+//! | `ramping` | where a slow ramp may still have it |
 //! | `shedding` | how far real power gives way to an overload, or to a voltage at its limit |
 //! | `orders` | an operator's caps and hand-backs |
 //! | `device` | the visits to one device |
+//! | `in_place` | a changeover in which devices go straight from one setpoint to the next |
 //! | `stepper` | the visits to one regulator or capacitor |
 //! | `record` | what of all this outlasts a supervisor |
 //! | `status` | what operators, the log and the controller are told |
@@ -28,9 +30,11 @@ mod device;
 mod driver;
 mod fitness;
 mod holdover;
+mod in_place;
 mod lapse;
 mod orders;
 mod permit;
+mod ramping;
 mod record;
 mod shedding;
 mod status;
@@ -47,7 +51,7 @@ pub use record::DeviceRecord;
 pub use status::{DeviceState, DeviceStatus};
 
 use device::{DeviceVisits, Goal};
-use feederwide_controller::{DeviceCondition, DeviceFacts, Order, Ticket};
+use feederwide_controller::{DeviceCondition, DeviceFacts, LeftOut, Order, Ticket};
 use feederwide_model::{
     Device, DeviceId, DeviceKind, DeviceTiming, Instant, Leeway, Overload, Setpoint, Site, Stepper, tolerance,
 };
@@ -64,6 +68,8 @@ pub enum Output {
     Extend(usize, Instant),
     /// Tell the controller that the devices have met this order.
     Confirmed(Ticket),
+    /// Tell it that they put off this order to release, with this stake. Hand its answer to [`Supervisor::go_on`].
+    PutOff(Ticket, u16),
     /// Tell the controller what it can count on.
     Facts(usize, DeviceFacts),
     /// Save this in place of the device's last record, and call [`Supervisor::on_saved`] once it is durable.
@@ -82,6 +88,8 @@ pub struct Supervisor {
     steppers: Vec<StepperVisits>,
     /// The newest order, until every device has met it.
     open: Option<Ticket>,
+    /// The devices that are to meet that without a release.
+    in_place: in_place::InPlace,
     /// Of the devices that the bus no longer has, until they have surely dropped their setpoints, and when it was last polled.
     removed: Option<(Lapse, Instant)>,
     may_be_held_over: bool,
@@ -104,6 +112,7 @@ impl Supervisor {
             devices: devices.collect(),
             steppers: steppers.collect(),
             open: None,
+            in_place: Default::default(),
             removed: None,
             may_be_held_over: false,
         }
@@ -215,14 +224,20 @@ impl Supervisor {
         for (place, stepper) in self.steppers.iter_mut().enumerate() {
             stepper.assign(Some((session, positions[place])));
         }
-        self.open = Some(ticket);
+        (self.open, self.in_place) = (Some(ticket), Default::default());
     }
 
-    /// Takes an order to release, which the `next` setpoints are to follow. The devices that have one are bridged meanwhile.
+    /// Takes an order to release, which the `next` setpoints are to follow. The devices that have one are bridged meanwhile,
+    /// and those that no bridge can hold [put it off](Output::PutOff).
     pub fn change_over(&mut self, ticket: Ticket, next: &[Option<Setpoint>], already_released: &[usize]) {
+        self.in_place = Default::default();
         for (position, device) in self.devices.iter_mut().enumerate() {
             match next.get(position) {
                 _ if already_released.contains(&position) => device.assign(Goal::Release, true),
+                Some(&Some(next)) if device.stake() > 0 => {
+                    device.put_off_release();
+                    self.in_place.add(position, next)
+                }
                 Some(&Some(next)) => device.release_for(next),
                 _ => device.assign(Goal::Release, false),
             }
@@ -235,6 +250,19 @@ impl Supervisor {
     pub fn restrain(&mut self, position: usize, restraint: Option<Restraint>, now: Instant) {
         if let Some(device) = self.devices.get_mut(position) {
             device.restrain(restraint, now);
+        }
+    }
+
+    /// Takes the devices that a vote leaves out, or the commit that `is_applied`. One that best effort assumes to be parked stays
+    /// so after its cap is lifted, until a commit does without that.
+    pub fn note_left_out(&mut self, left_out: &[LeftOut], is_applied: bool) {
+        for (position, device) in self.devices.iter_mut().enumerate() {
+            let is_idle =
+                |one: &LeftOut| one.device == position && one.is_assumed && one.range.expected.p == 0.0;
+            let is_assumed = left_out.iter().any(is_idle);
+            if is_assumed || is_applied {
+                device.set_assumed_idle(is_assumed);
+            }
         }
     }
 
@@ -269,6 +297,11 @@ impl Supervisor {
         self.devices.iter_mut().for_each(|device| device.shedding.hear(overload));
     }
 
+    /// In a holdover: a meter has just shown a line between the bus and its source to be overloaded, in this direction.
+    pub fn note_overload(&mut self, is_import: bool, now: Instant) {
+        self.devices.iter_mut().for_each(|device| device.relief.note_overload(is_import, now));
+    }
+
     /// Takes the leeway of each device. Without one, it answers nothing but an overload by export.
     pub fn allow(&mut self, leeways: &[Leeway]) {
         self.devices
@@ -280,6 +313,8 @@ impl Supervisor {
     /// Takes the leeways that need no session, for the setpoints that it finds. Only a forecast says how little a load may draw.
     pub fn allow_by_case(&mut self, site: &Site) {
         let proved_pu = [site.v_min_pu - tolerance::VOLTAGE_PU, site.v_max_pu + tolerance::VOLTAGE_PU];
+        let x_per_r = site.line.filter(|line| line.r_pu > 0.0).map_or(1.0, |line| line.x_pu / line.r_pu);
+        self.devices.iter_mut().for_each(|device| device.relief.x_per_r = x_per_r);
         let most_mw = |device: &Device| if device.kind == DeviceKind::Flex { f64::MIN } else { 0.0 };
         self.allow(&Vec::from_iter(site.devices.iter().map(|it| Leeway { proved_pu, most_mw: most_mw(it) })));
     }
@@ -306,15 +341,26 @@ impl Supervisor {
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, terms: Terms, out: &mut Vec<Output>) -> Option<Instant> {
         let turn = &mut Turn { now, terms, out };
-        let due = self.devices.iter_mut().filter_map(|device| device.poll(turn)).min();
-        let due = self.steppers.iter_mut().filter_map(|stepper| stepper.poll(turn)).chain(due).min();
-        let due = self.poll_removed(now, terms).into_iter().chain(due).min();
+        let mut due = self.poll_devices(turn);
+        let others_due = self.steppers.iter_mut().filter_map(|stepper| stepper.poll(turn)).min();
+        let others_due = self.poll_removed(now, terms).into_iter().chain(others_due);
         self.may_be_held_over = self.removed.is_some_and(|(lapse, _)| lapse.may_be_held_over(now, terms));
-        let are_met = self.removed.is_none()
-            && self.devices.iter().all(DeviceVisits::has_met_goal)
-            && self.steppers.iter().all(StepperVisits::has_met_goal);
+        if self.review_in_place(turn) {
+            due = self.poll_devices(turn);
+        }
+        let are_met = self.in_place.is_over() && self.have_met_goals();
         out.extend(self.open.take_if(|_| are_met).map(Output::Confirmed));
-        due
+        others_due.chain(due).chain(self.in_place.due()).min()
+    }
+
+    fn poll_devices(&mut self, turn: &mut Turn) -> Option<Instant> {
+        self.devices.iter_mut().filter_map(|device| device.poll(turn)).min()
+    }
+
+    fn have_met_goals(&self) -> bool {
+        self.removed.is_none()
+            && self.devices.iter().all(DeviceVisits::has_met_goal)
+            && self.steppers.iter().all(StepperVisits::has_met_goal)
     }
 
     fn poll_removed(&mut self, now: Instant, terms: Terms) -> Option<Instant> {
@@ -399,7 +445,8 @@ impl Supervisor {
 
     /// Whether some write is waiting for better [`Terms`], or is under way and may need them.
     pub fn awaits_lease(&self) -> bool {
-        self.devices.iter().any(DeviceVisits::awaits_lease)
+        self.in_place.awaits_lease()
+            || self.devices.iter().any(DeviceVisits::awaits_lease)
             || self.steppers.iter().any(StepperVisits::awaits_lease)
     }
 

@@ -36,6 +36,8 @@ pub struct Terms {
     pub is_holdover: bool,
     /// Whether it lacks the lease and knows of nobody who has it. An operator's cap then needs no claim on the device.
     pub is_unheld: bool,
+    /// Whether it has no standbys, has caught up, and knows of no second copy and of no pause since its lease was last confirmed.
+    pub is_unrivalled: bool,
     /// The longest timings of the other hosts that can hold the lease. A device may still have such a timer.
     pub others_timing: DeviceTiming,
     /// With standbys: this host's place among those that can hold the lease, which decides the marks that it may use.
@@ -55,6 +57,7 @@ impl Terms {
         formers_renew_until: PAST,
         is_holdover: false,
         is_unheld: false,
+        is_unrivalled: false,
         others_timing: DeviceTiming::NONE,
         rank: None,
     };

@@ -61,6 +61,8 @@ pub struct DeviceRecord {
     pub(crate) parked_at: Option<Power>,
     /// Whether it has lately measured its power, so that an operator's cap waits for a measurement.
     pub(crate) has_meter: bool,
+    /// Its [`ramp_time`](crate::Reading::ramp_time), if that is slow.
+    pub(crate) ramp_s: u32,
 }
 
 /// What a stepper's next supervisor must know, so that it neither repeats a step nor trusts a doubted position.
@@ -95,7 +97,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve, 41 hand_backs, 42 has_meter, 43 memo_lineage, 50 unexplained_mw, 51 began_unexplained, 70 keeps_no_other_curve, 71 site };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve, 41 hand_backs, 42 has_meter, 43 memo_lineage, 50 unexplained_mw, 51 began_unexplained, 70 keeps_no_other_curve, 71 site, 60 ramp_s };
 
     struct Conduct { 0 power, 1 ignores_cap };
 

@@ -3,7 +3,7 @@
 use crate::ability::enclosing;
 use crate::{Delivery, DeviceRecord, Output};
 use feederwide_controller::{DeviceCondition, DeviceFacts, Lingering};
-use feederwide_model::{DeviceId, Instant, KW_PER_MW, Position};
+use feederwide_model::{DeviceId, Instant, KW_PER_MW, Position, Power};
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
 
@@ -119,6 +119,8 @@ pub(crate) struct Reporter {
     lingering: Option<Lingering>,
     outlasts_wait: bool,
     is_handed_back: bool,
+    /// Where a slow ramp may have it.
+    ramping: Option<[Power; 2]>,
     /// As the host last got it.
     saved: DeviceRecord,
     visited_at: Instant,
@@ -135,6 +137,7 @@ impl Reporter {
             lingering: None,
             outlasts_wait: false,
             is_handed_back: false,
+            ramping: None,
             saved: DeviceRecord::default(),
             visited_at: now,
         }
@@ -155,6 +158,7 @@ impl Reporter {
             seen: seen
                 .into_iter()
                 .chain(self.record.conduct.power)
+                .chain(self.ramping)
                 .reduce(|one, other| other.into_iter().fold(one, |ends, end| enclosing(ends, end, 0.0))),
             has_foreign_curve: self.record.has_foreign_curve,
             rests_idle: self.record.rests_idle && seen.is_none(),
@@ -194,6 +198,12 @@ impl Reporter {
             || (is_handed_back && !self.is_handed_back);
         (self.lingering, self.outlasts_wait, self.is_handed_back) =
             (lingering, outlasts_wait, is_handed_back);
+        self.told.filter(|_| is_news).into_iter().for_each(|told| self.tell(told.condition, out));
+    }
+
+    /// Likewise.
+    pub fn set_ramping(&mut self, reach: Option<[Power; 2]>, out: &mut Vec<Output>) {
+        let is_news = std::mem::replace(&mut self.ramping, reach) != reach;
         self.told.filter(|_| is_news).into_iter().for_each(|told| self.tell(told.condition, out));
     }
 

@@ -15,7 +15,8 @@
 //! under way that it has not answered, it may stand at either end.
 //!
 //! A stepper has no register to mark. So each step waits for the lease to be confirmed, as the [`Permit`] of a device
-//! that has been found changed does.
+//! that has been found changed does. But without standbys the lease may hang on one neighbour, while every other device takes its
+//! setpoint of the commit. So a lease that was held as the order came is enough for all its steps, unless a rival is heard of.
 
 use crate::permit::Permit;
 use crate::record::{Move, StepRecord};
@@ -25,6 +26,7 @@ use crate::{
     Writes,
 };
 use feederwide_controller::DeviceCondition;
+use feederwide_model::timings::DEADLINE;
 use feederwide_model::{DeviceTiming, Instant, Position, Session, Stepper, StepperKind};
 use std::time::Duration;
 
@@ -42,6 +44,13 @@ const USUAL_TRAVEL: Duration = Duration::from_secs(30);
 
 /// The time between readings while a step is under way.
 const WATCH: Duration = Duration::from_millis(500);
+
+/// A step listens this long for the lease, or for a rival, before it goes by the lease that its order came under.
+const LISTENING: Duration = Duration::from_secs(2);
+
+/// It must then be sent within this time, and that long after the lease was last held at the latest.
+const SENT_WITHIN: Duration = Duration::from_secs(4);
+const LICENCE: Duration = DEADLINE;
 
 #[derive(Clone, Debug)]
 pub(crate) struct StepperVisits {
@@ -80,7 +89,10 @@ pub(crate) struct StepperVisits {
     read_due: Instant,
     /// Whether an order or a probe has come since it was last asked for a reading.
     needs_reading: bool,
-    awaits_lease: bool,
+    /// Since when a step has been waiting for the lease.
+    blocked_since: Option<Instant>,
+    /// The terms under which the lease was last held and when, if that still counts.
+    licence: Option<(Terms, Instant)>,
     /// Whether it has no order, and no step of any incarnation can still be under way.
     is_still: bool,
     pub reporter: Reporter,
@@ -139,7 +151,8 @@ impl StepperVisits {
             answer: None,
             read_due: now,
             needs_reading: false,
-            awaits_lease: false,
+            blocked_since: None,
+            licence: None,
             is_still: false,
             reporter: Reporter::new(position, stepper.id, now),
         }
@@ -230,7 +243,7 @@ impl StepperVisits {
     }
 
     pub fn awaits_lease(&self) -> bool {
-        self.awaits_lease || matches!(self.asked, Some((Request::Step { .. }, _)))
+        self.blocked_since.is_some() || matches!(self.asked, Some((Request::Step { .. }, _)))
     }
 
     pub fn status(&self, now: Instant) -> DeviceStatus {
@@ -241,7 +254,11 @@ impl StepperVisits {
 
     pub fn poll(&mut self, turn: &mut Turn) -> Option<Instant> {
         let (now, terms) = (turn.now, turn.terms);
-        let formers_settled_at = terms.formers_settled_at(self.timing).map(|at| at + self.unrecorded_travel);
+        let held = (now < terms.change_until).then_some((terms, now));
+        self.licence = held.or(self.licence).filter(|&(_, at)| terms.is_unrivalled && now < at + LICENCE);
+        let former_terms = self.licence.filter(|_| self.goal.is_some()).map_or(terms, |(held, _)| held);
+        let formers_settled_at =
+            former_terms.formers_settled_at(self.timing).map(|at| at + self.unrecorded_travel);
         let is_alone = |at| formers_settled_at.is_some_and(|settled_at| settled_at <= at);
         let mut request = None;
         if let Some(answer) = self.answer.take() {
@@ -274,7 +291,9 @@ impl StepperVisits {
                 }) => self.lose_sight(problem, since, turn),
             }
         }
-        let is_unblocked = self.awaits_lease && self.permit.allows_change(terms, now);
+        let is_unblocked = self.blocked_since.is_some()
+            && self.intent.is_none()
+            && self.may_step_until(terms, now).is_some();
         if self.asked.is_none()
             && request.is_none()
             && (self.needs_reading || is_unblocked || self.read_due <= now)
@@ -287,6 +306,7 @@ impl StepperVisits {
         }
         if let Some((Request::Step { until, .. }, _)) = &mut self.asked
             && *until != terms.change_until
+            && (self.licence.is_none() || *until < terms.change_until)
         {
             *until = terms.change_until;
             turn.out.push(Output::Extend(self.reporter.position, *until));
@@ -297,14 +317,15 @@ impl StepperVisits {
         }
         let is_busy = self.step.map_or(self.goal.is_some(), |step| !step.is_overdue);
         self.is_still = !is_busy && !matches!(self.asked, Some((Request::Step { .. }, _))) && is_alone(now);
-        self.asked.is_none().then_some(self.read_due)
+        let listened_at = self.blocked_since.map(|since| since + LISTENING).filter(|&at| now < at);
+        self.asked.is_none().then(|| listened_at.map_or(self.read_due, |at| at.min(self.read_due)))
     }
 
     /// A request that was made at `asked` has not shown where it stands.
     fn lose_sight(&mut self, problem: String, asked: Instant, turn: &mut Turn) {
         self.step.iter_mut().for_each(|step| step.is_overdue |= step.due <= asked);
         self.permit.lost();
-        (self.read_due, self.awaits_lease) = (turn.now + DeviceTiming::RETRY_AFTER, false);
+        (self.read_due, self.blocked_since) = (turn.now + DeviceTiming::RETRY_AFTER, None);
         self.reporter.status.position = None;
         self.report(self.condition_when_silent(), Some(problem), turn);
     }
@@ -425,8 +446,11 @@ impl StepperVisits {
         now: Instant,
     ) -> Option<Request> {
         let wanted = self.goal.filter(|_| self.resting_at.is_some() && !self.needs_reading);
-        self.awaits_lease = wanted.is_some() && !self.permit.allows_change(terms, now);
-        let ((session, goal), from) = (wanted.filter(|_| !self.awaits_lease)?, reading.contents.position);
+        let until = self.may_step_until(terms, now);
+        // The wait is kept through the saving of the step.
+        let is_confirmed = self.permit.allows_change(terms, now);
+        self.blocked_since = wanted.filter(|_| !is_confirmed).map(|_| self.blocked_since.unwrap_or(now));
+        let ((session, goal), until, from) = (wanted?, until?, reading.contents.position);
         let is_up = self.unseen.map_or(goal > from, |step| step.to < from);
         let to = if is_up { from + 1 } else { from - 1 };
         let step = Move { session, from, to };
@@ -436,7 +460,15 @@ impl StepperVisits {
             // The repeat of a step has the same record as the step.
             self.reporter.save_again();
         }
-        is_saved.then_some(Request::Step { session, from, to, until: terms.change_until })
+        self.blocked_since.take_if(|_| is_saved);
+        is_saved.then_some(Request::Step { session, from, to, until })
+    }
+
+    /// Until when a step may be sent that rests on a reading of just now, if at all.
+    fn may_step_until(&self, terms: Terms, now: Instant) -> Option<Instant> {
+        let has_listened = self.blocked_since.is_some_and(|since| since + LISTENING <= now);
+        let licensed = (self.licence.is_some() && has_listened).then_some(now + SENT_WITHIN);
+        self.permit.allows_change(terms, now).then_some(terms.change_until).or(licensed)
     }
 
     fn report(&mut self, condition: DeviceCondition, problem: Option<String>, turn: &mut Turn) {

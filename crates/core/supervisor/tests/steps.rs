@@ -163,7 +163,7 @@ impl World {
                     );
                 }
                 Output::Record(_, record) => next.unsaved = Some(*record),
-                Output::Extend(..) | Output::Facts(..) | Output::Problem(..) => {}
+                Output::Extend(..) | Output::Facts(..) | Output::Problem(..) | Output::PutOff(..) => {}
             }
         }
         Some(next)
@@ -429,4 +429,44 @@ fn known_issue_a_stepper_that_goes_only_one_way_is_stepped_back_for_good() {
 fn known_issue_a_lost_disk_before_the_step_back_leaves_a_frozen_indicator_wrong() {
     let (errors, _) = errors_with(Defect::FrozenIndicator, Some((100, Disk::Lost)));
     assert_eq!(errors[7], 0, "it stays away from where it is proved");
+}
+
+/// The only witness stops as the commit arrives, and the lease ends 3 s later.
+#[test]
+fn without_standbys_a_commit_s_steps_need_no_further_word_of_a_neighbour_unless_there_is_a_rival() {
+    let at = |tenths: u64| Instant::default() + Duration::from_millis(100 * tenths);
+    for (is_unrivalled, position) in [(true, 3), (false, 0)] {
+        let mut world = World::new();
+        for now in (0..900).map(at) {
+            if now == at(300) {
+                let order = Order::Apply { session: Session(1), setpoints: Vec::new(), positions: vec![3] };
+                world.supervisor.command(Ticket(0), &order, &[]);
+            }
+            let (confirmed_at, former_until) = (now.min(at(280)), Some(world.booted));
+            let change_until = confirmed_at + 5 * TICK;
+            let unheld = Terms { is_unrivalled, ..Terms::RENEW_ONLY };
+            let terms = if now < change_until {
+                Terms { change_until, confirmed_at, former_until, ..unheld }
+            } else {
+                unheld
+            };
+            let mut outputs = Vec::new();
+            world.supervisor.poll(now, terms, &mut outputs);
+            for output in outputs {
+                match output {
+                    Output::Request(_, request) => {
+                        if let Request::Step { to, until, .. } = request {
+                            assert!(now < until);
+                            world.position = to;
+                        }
+                        let contents = Contents { position: world.position, ..Contents::default() };
+                        world.supervisor.on_answer(0, Ok(Reading { contents, ..Reading::default() }));
+                    }
+                    Output::Record(..) => world.supervisor.on_saved(),
+                    _ => {}
+                }
+            }
+        }
+        assert_eq!(world.position, position);
+    }
 }

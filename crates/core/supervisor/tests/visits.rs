@@ -250,6 +250,7 @@ fn poll(own: &mut Incarnation) -> Option<Request> {
             }
             Output::Record(..) => {}
             Output::Problem(_, problem) => own.problems += u32::from(problem.is_some()),
+            Output::PutOff(ticket, _) => own.supervisor.go_on(ticket, feederwide_controller::Sequel::Release),
         }
     }
     asked

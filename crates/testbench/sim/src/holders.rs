@@ -55,7 +55,7 @@ impl Holders {
                 self.released = self.released.max(event.session);
                 is_repeat
             }
-            HostEvent::Report(event) => event.kind == EventKind::Apply,
+            HostEvent::Report(event) => matches!(event.kind, EventKind::Apply | EventKind::Overwrite),
             other => matches!(other, HostEvent::Told(_)),
         };
         let has_lease = self.is_of_former_copy(entry) && entry.at < self.former_until;
@@ -117,7 +117,9 @@ impl Holders {
 fn leads_to_orders(what: &HostEvent) -> bool {
     use EventKind::{Apply, Converged, Decide, Marked, Release};
     match what {
-        HostEvent::Report(event) => matches!(event.kind, Converged | Decide | Marked | Release | Apply),
+        HostEvent::Report(event) => {
+            matches!(event.kind, Converged | Decide | Marked | Release | Apply | EventKind::Overwrite)
+        }
         other => matches!(other, HostEvent::Told(_) | HostEvent::Observation(_)),
     }
 }

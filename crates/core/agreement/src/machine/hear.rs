@@ -144,7 +144,7 @@ impl<P: Payload> Agreement<P> {
         peer.session = peer.session.max(message.session);
         peer.blocker = message.blocker;
         peer.verdict = message.verdict;
-        peer.is_lingering = message.is_lingering;
+        (peer.is_lingering, peer.stake) = (message.is_lingering, message.stake);
         if catching_up && message.subtree.is_some() {
             peer.hear_recovery_reply(reply);
         }

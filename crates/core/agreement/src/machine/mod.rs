@@ -6,6 +6,7 @@ mod catch_up;
 mod changeover;
 mod hear;
 mod holdings;
+mod in_place;
 mod invariants;
 mod legacy;
 mod namesakes;
@@ -35,6 +36,8 @@ use crate::{
 use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId};
 use std::time::Duration;
 use timekeeper::Decision;
+
+pub use in_place::Sequel;
 
 /// One bus's share of the protocol, for one incarnation.
 ///
@@ -67,6 +70,8 @@ pub struct Agreement<P: Payload> {
     is_unseen: bool,
     /// See [`set_lingering`](Self::set_lingering).
     is_lingering: bool,
+    /// See [`set_stake`](Self::set_stake).
+    stake: u16,
     /// See [`set_lacks_disk`](Self::set_lacks_disk).
     lacks_disk: bool,
 
@@ -177,6 +182,7 @@ impl<P: Payload> Agreement<P> {
             lacks_lease: false,
             is_unseen: false,
             is_lingering: false,
+            stake: 0,
             lacks_disk: false,
             session: SessionId(0),
             heard_at: Start::at(now),

@@ -386,7 +386,7 @@ impl Feeder {
                 bus.following = if let Order::Apply { session, .. } = order { Some(session) } else { None };
                 bus.controller.on_done(ticket)
             }
-            Action::Shed(_)
+            Action::Sequel(..) | Action::Shed(_)
             | Action::Allow(_)
             | Action::ProbeDevices
             | Action::HandOver(_)

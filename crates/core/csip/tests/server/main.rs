@@ -2,6 +2,7 @@
 
 mod changeover;
 mod orders;
+mod ramps;
 mod reports;
 mod requests;
 
@@ -207,7 +208,7 @@ impl Rig {
                     Output::Confirmed(_) => self.is_confirmed = true,
                     Output::Facts(_, facts) => self.facts = facts,
                     Output::Record(_, record) => self.memo = record.memo,
-                    Output::Extend(..) | Output::Problem(..) => {}
+                    Output::Extend(..) | Output::Problem(..) | Output::PutOff(..) => {}
                 }
             }
         }

@@ -187,6 +187,7 @@ fn begin_changeover(rig: &Rig) -> Bench {
     bench.apply(told([-5000, 0]));
     rig.served().history.clear();
     bench.supervisor.change_over(Ticket(1), &[Some(told([-4000, 0]))], &[]);
+    bench.supervisor.go_on(Ticket(1), feederwide_controller::Sequel::Release);
     bench.run(0.5);
     assert_eq!((rig.word(Model704::W_SET_ENA), bench.status().failures), (0, 0));
     bench
@@ -293,6 +294,7 @@ fn a_ramp_that_is_slowed_by_a_late_write_is_given_back() {
             slows.then_some(CallError::Timeout)
         });
         bench.supervisor.change_over(Ticket(1), &[Some(told([-4000, 0]))], &[]);
+        bench.supervisor.go_on(Ticket(1), feederwide_controller::Sequel::Release);
         bench.run(0.1);
         if is_restarted {
             bench = Bench::starting_at(&rig, BATTERY);
@@ -351,7 +353,7 @@ fn a_ramp_that_an_installer_slows_while_the_node_is_down_stays() {
 
 #[test]
 #[should_panic(expected = "nothing holds its real power")]
-fn known_issue_a_battery_drops_its_real_power_in_a_changeover() {
+fn known_issue_a_battery_that_cannot_change_in_place_drops_its_real_power() {
     let (rig, power) = (Rig::new(), [5000, 2000]);
     holding(&rig, BATTERY, power).visit(between(BATTERY, power, power));
     assert_eq!(output(&rig.served().words)[1], 2000);

@@ -135,3 +135,22 @@ fn a_half_that_no_timer_ends_is_released_without_an_order() {
     Bench::starting_at(&rig, Device { control: ControlMode::Untimed, ..DEVICE }).run(5.0);
     assert_eq!(rig.word(Model704::VAR_SET_ENA), 0);
 }
+
+/// The host dies between the two writes of a renewal, so that they end as far apart as renewals are.
+#[test]
+fn a_battery_whose_reactive_power_goes_further_alone_has_that_for_under_a_second() {
+    for (p, longest_s) in [(-0.005, 0.0..1.0), (0.005, 7.0..8.0)] {
+        let (rig, [(real, _), _]) = (Rig::new(), switches_and_lengths());
+        rig.served().timers = Some(Timers::default());
+        let mut bench = Bench::starting_at(&rig, BATTERY);
+        bench.apply(Power { p, q: 0.003 });
+        bench.run(20.0);
+        rig.served().rule = Box::new(move |span| !span.contains(&real));
+        while bench.status().failures == 0 {
+            bench.run(0.05);
+        }
+        (0..1000).for_each(|_| rig.wait(TICK));
+        let half = rig.served().timers.as_ref().unwrap().half;
+        assert!(longest_s.contains(&half.as_secs_f64()), "{p}: {half:?}");
+    }
+}

@@ -362,12 +362,14 @@ fn a_foreign_limit_outlasts_a_disk_that_is_lost_under_a_cap() {
 }
 
 #[test]
-#[should_panic(expected = "the limit is lost")]
-fn known_issue_a_limit_whose_place_a_cap_has_taken_is_lost_with_the_disk() {
+fn a_limit_whose_place_a_cap_has_taken_outlasts_the_disk() {
     let rig = make(true);
     rig.put(CONTROLS, Model704::W_SET_ENA_RVRT, ABSENT.into());
     set_limit(&rig, 20);
     Bench::starting_at(&rig, DEVICE).restrain(export_cap(0.001));
-    Bench::starting_at(&rig, DEVICE).run(60.0);
+    let mut bench = Bench::starting_at(&rig, DEVICE);
+    bench.supervisor.command(feederwide_controller::Ticket(0), &feederwide_controller::Order::Release, &[]);
+    bench.run(60.0);
     assert_eq!(bound_w(&rig.served().words), Some(2000), "the limit is lost");
+    assert_eq!(rig.word(Model704::PFW_ABS_RVRT_TMS), 0);
 }

@@ -2,7 +2,7 @@
 
 use crate::supervised::Bench;
 use crate::*;
-use feederwide_controller::{Order, Ticket};
+use feederwide_controller::{LeftOut, Order, Ticket};
 use feederwide_model::Overload;
 use feederwide_supervisor::{Cap, Compliance, DeviceState, Restraint, Terms};
 
@@ -456,4 +456,26 @@ fn a_renewal_switches_on_no_limit_that_an_order_has_yet_to_set() {
     unit.unit.restraint = export_cap(0.005);
     unit.visit(Change::Renew);
     assert_eq!(bound_w(&rig.served().words), Some(1000));
+}
+
+#[test]
+fn a_load_that_a_commit_assumes_at_its_cap_is_freed_by_the_next_commit_or_after_six_minutes() {
+    let load = Device { kind: DeviceKind::Flex, ..DEVICE };
+    for (has_commit, freed_after_s) in [(true, 1.0), (false, 70.0)] {
+        let rig = Rig::new();
+        let mut bench = Bench::starting_at(&rig, load);
+        bench.supervisor.command(Ticket(0), &Order::Release, &[]);
+        bench.restrain(Some(Restraint::Cap(Cap { export_mw: None, import_mw: Some(0.0) })));
+        let forecast = feederwide_model::DeviceRange { p_ref: -0.005, p_min: -0.005, p_max: -0.005 };
+        let assumed = LeftOut { device: 0, forecast, range: Default::default(), is_assumed: true };
+        bench.supervisor.note_left_out(&[assumed], true);
+        (0..150).for_each(|_| bench.restrain(None));
+        assert_eq!((bound_w(&rig.served().words), bench.status().order), (Some(0), None));
+        if has_commit {
+            bench.supervisor.note_left_out(&[], true);
+        }
+        bench.run(freed_after_s);
+        bench.restrain(None);
+        assert_eq!((bound_w(&rig.served().words), bench.status().failures), (None, 0));
+    }
 }

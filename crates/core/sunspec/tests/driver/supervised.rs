@@ -14,6 +14,8 @@ pub struct Bench {
     pub supervisor: Supervisor,
     /// When the lease ends, and what the host may do from then on.
     pub lease: (Instant, Terms),
+    /// All that the supervisor has put out.
+    pub outputs: Vec<Output>,
 }
 
 impl Bench {
@@ -24,6 +26,7 @@ impl Bench {
             unit: rig.unit(device),
             supervisor,
             lease: (Instant::NEVER, Terms::RENEW_ONLY),
+            outputs: Vec::new(),
         }
     }
 
@@ -41,6 +44,7 @@ impl Bench {
         while self.rig.now().instant < end {
             let (now, mut outputs) = (self.rig.now().instant, Vec::new());
             self.supervisor.poll(now, self.terms(now), &mut outputs);
+            self.outputs.extend(outputs.iter().cloned());
             match outputs.into_iter().find(|output| matches!(output, Output::Request(..))) {
                 Some(Output::Request(_, request)) => self.supervisor.on_answer(0, self.unit.answer(request)),
                 _ => self.rig.wait(TICK),

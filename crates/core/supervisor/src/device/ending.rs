@@ -221,6 +221,9 @@ impl DeviceVisits {
         if let Some(told) = told.filter(|_| had_missed && self.judge.delivery() == Delivery::Verified) {
             self.ability.note_arrived(device, told.values.p);
         }
+        if miss.is_some() {
+            self.note_miss();
+        }
         let is_measured = measured.is_some_and(|at| at.q.is_some());
         self.reporter.status.delivery = match self.judge.delivery() {
             Delivery::Verified if !is_measured => Some(Delivery::Unverified),
@@ -247,7 +250,7 @@ impl DeviceVisits {
 
     pub(super) fn counted_on(&self) -> Resolution {
         Resolution {
-            capability: self.restrained.cap().unwrap_or_default().narrow(self.own_limits()),
+            capability: self.restrained.standing_cap().unwrap_or_default().narrow(self.own_limits()),
             ..self.found.resolution
         }
     }

@@ -5,10 +5,19 @@
 //!
 //! Releasing it only forestalls its timer. So that needs no more right than a renewal, which a successor waits out: the
 //! device must still have the claim and the reactive power that the request left.
+//!
+//! A host that dies there releases nothing, and the half lasts for as long as its renewals were apart. If a battery's two powers move
+//! the voltage in opposite ways, that half goes further than both the setpoint and the fallback. It is then renewed closely.
 
 use super::DeviceVisits;
 use crate::{Change, Claim, Reading, Turn, Values, Writes};
-use feederwide_model::{Curve, Instant};
+use feederwide_model::{ACCURACY_SHARE, Curve, DeviceKind, DeviceTiming, Instant};
+use std::time::Duration;
+
+const CLOSE_RENEWALS: Duration = Duration::from_millis(750);
+
+/// A device that takes longer to read would fill its line, which others may share.
+const QUICK_READING: Duration = Duration::from_millis(250);
 
 /// A request that has failed after one of its writes.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +51,25 @@ impl DeviceVisits {
                 || found.holder != holder
                 || !reading.has_values(Values { curve, ..found.values })
         });
+    }
+
+    /// The time between renewals, if the half of what it holds needs that to be short. A longer timer spares flash memory, so
+    /// under such a one it never is.
+    pub(super) fn close_renewals(&self, reading: &Reading) -> Option<Duration> {
+        let Values { p, curve } = reading.contents.values;
+        let q = curve?.0[1].q;
+        // Any other device's fallback follows from a forecast, and is not known here.
+        let are_opposed = self.device.kind == DeviceKind::Battery
+            && p * q < 0.0
+            && p.abs().min(q.abs()) > ACCURACY_SHARE * self.device.s_max_mva;
+        let can_afford =
+            reading.reading_time <= QUICK_READING && self.timing.revert <= DeviceTiming::default().revert;
+        (reading.renews_in_parts
+            && reading.contents.is_whole
+            && self.device.has_timer()
+            && are_opposed
+            && can_afford)
+            .then_some(CLOSE_RENEWALS)
     }
 
     pub(super) fn may_be_left_with_half(&self, now: Instant) -> bool {

@@ -15,6 +15,7 @@ impl DeviceVisits {
         let (contents, is_driven) = (reading.contents, self.found.is_driven);
         if let Some(change) = change {
             self.note_writes(change, Writes::Settled, turn);
+            self.note_replaced(change);
             if self.permitted_until.take().is_some() && self.is_effect_of(change, reading) {
                 self.permit.left(contents);
             }
@@ -22,6 +23,7 @@ impl DeviceVisits {
                 // It may have been parked under another host's claim.
                 let lasts = if self.is_parking { contents.lasts } else { self.lasts };
                 self.renewals.schedule(asked, lasts.unwrap_or_default(), reading, self.timing);
+                self.renewals.close = self.close_renewals(reading).map(|interval| asked + interval);
                 self.lapse.set_untimed(contents.lasts.is_none());
             }
         }
@@ -48,8 +50,9 @@ impl DeviceVisits {
         if matches!(change, Some(Change::Rehearse(_))) {
             self.fitness.note_rehearsal(true, self.timing, turn.now);
         }
+        self.note_ramp(reading, turn);
         if is_driven {
-            self.conduct.note_driven(turn.now);
+            self.conduct.note_driven(turn.now + self.ramping.time());
             self.lapse.note_in_force(asked, contents.lasts, turn.terms);
             if self.reporter.status.state == DeviceState::Lapsed {
                 self.reporter.status.state = DeviceState::Unconfirmed;
@@ -101,6 +104,13 @@ impl DeviceVisits {
         if is_unexplained {
             return self.fail_at(None, unexplained::UNEXPLAINED.into(), asked, turn);
         }
+        if turn.terms.is_holdover
+            && change.is_none()
+            && self.found.is_following
+            && self.strains_limit(reading, turn.now)
+        {
+            self.disown();
+        }
         let for_orders = self.write_for_orders(reading, asked, change, turn);
         match for_orders.or_else(|| self.write_for_goal(reading, change, turn)) {
             None => self.rest_at(reading, asked, turn),
@@ -113,6 +123,19 @@ impl DeviceVisits {
             }
             Some(_) => self.fail_at(change, "it does not keep what is written to it".into(), asked, turn),
         }
+    }
+
+    /// An inverter that nothing holds may be at its rating. That counts once a cap is to bring it down.
+    fn note_ramp(&mut self, reading: &Reading, turn: &mut Turn) {
+        let Contents { values, is_in_force, .. } = reading.contents;
+        let free_mw = (self.device.kind == DeviceKind::Solar).then(|| self.device.most_p());
+        let q = values.curve.filter(|_| is_in_force).map_or(0.0, |curve| curve.0[1].q);
+        let real = reading.held_mw.or(free_mw).into_iter().chain(reading.unconfirmed_mw.iter().copied());
+        let power = |p: f64| Power { p, q: self.device.q_per_p.map_or(q, |ratio| ratio * p) };
+        self.ramping.set_time(reading.ramp_time);
+        self.ramping.note(real.map(|mw| power(mw.min(self.device.most_p()))), turn.now);
+        self.reporter.record.ramp_s = self.ramping.time().as_secs_f64().ceil() as u32;
+        self.reporter.set_ramping(self.ramping.reach(turn.now), turn.out);
     }
 
     fn note_found(&mut self, reading: &Reading) {
@@ -254,6 +277,7 @@ impl DeviceVisits {
             && (has(self.adjusted.read) || has(self.adjusted.written))
             && reading.contents.holder == self.holder
             && !self.has_own_parking(reading)
+            && self.replacing != Replacing::Due
     }
 
     fn note_adjusted(&mut self, reading: &Reading) {

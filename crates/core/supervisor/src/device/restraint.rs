@@ -11,11 +11,15 @@ use super::{Adjusted, DeviceVisits, Goal, Progress, Right, Stage};
 use crate::delivery::Judge;
 use crate::permit::mark_after;
 use crate::{Cap, Change, Claim, Compliance, OrderStatus, Reading, Restraint, Terms, Turn, Values};
+use feederwide_model::timings::{DEADLINE, PERIOD};
 use feederwide_model::{ACCURACY_SHARE, DeviceKind, Instant, KW_PER_MW, Power};
 use std::time::Duration;
 
 /// For this long after an order, a device that has not complied is read every second.
 const CLOSE_WATCH: Duration = Duration::from_secs(60);
+
+/// A lifting waits for the next commit for this long at most.
+const LONGEST_DEFERRAL: Duration = PERIOD.saturating_add(DEADLINE);
 
 /// A device that has measured nothing for this long has no meter. A client may post only every quarter of an hour.
 const METERLESS_AFTER: Duration = Duration::from_secs(30 * 60);
@@ -34,11 +38,20 @@ pub(super) struct Restrained {
     may_run_out: bool,
     /// Whether the last measurement under the order was within it.
     was_within: Option<bool>,
+    /// Whether a vote or the commit in force proves the limits only for it being parked.
+    is_assumed: bool,
+    /// When its cap was lifted, if it stays parked for that commit. Sessions no longer keep to the cap.
+    lifted_at: Option<Instant>,
 }
 
 impl Restrained {
     pub fn cap(&self) -> Option<Cap> {
         self.wanted?.cap()
+    }
+
+    /// The same, as far as sessions are to know.
+    pub fn standing_cap(&self) -> Option<Cap> {
+        self.cap().filter(|_| self.lifted_at.is_none())
     }
 
     pub fn is_cap_owed(&self) -> bool {
@@ -55,7 +68,20 @@ impl Restrained {
 }
 
 impl DeviceVisits {
+    /// Says whether a proof rests on it giving no power, although it has no setpoint.
+    pub fn set_assumed_idle(&mut self, is_assumed: bool) {
+        self.restrained.is_assumed = is_assumed && self.device.kind != DeviceKind::Solar;
+    }
+
     pub fn restrain(&mut self, wanted: Option<Restraint>, now: Instant) {
+        let Restrained { wanted: former, is_assumed, lifted_at, .. } = self.restrained;
+        let is_deferred = wanted.is_none()
+            && is_assumed
+            && matches!(former, Some(Restraint::Cap(_)))
+            && lifted_at.is_none_or(|at| now < at + LONGEST_DEFERRAL);
+        self.restrained.lifted_at = is_deferred.then(|| lifted_at.unwrap_or(now));
+        self.needs_reading |= self.restrained.lifted_at != lifted_at;
+        let wanted = if is_deferred { former } else { wanted };
         self.reporter.record.is_handed_back &= wanted == Some(Restraint::HandBack);
         if wanted == self.restrained.wanted {
             return;
@@ -131,7 +157,11 @@ impl DeviceVisits {
         self.restrained.cap().is_none_or(|cap| cap.allows(mw))
     }
 
-    /// The same of all that may be in force.
+    fn may_ramp_beyond_cap(&self, now: Instant) -> bool {
+        self.ramping.reach(now).into_iter().flatten().any(|end| !self.is_within_cap(end.p))
+    }
+
+    /// Whether all that may be in force is within the cap.
     fn is_set_within_cap(&self, reading: &Reading) -> bool {
         reading.unconfirmed_mw.iter().chain([&reading.contents.values.p]).all(|&mw| self.is_within_cap(mw))
     }
@@ -335,7 +365,11 @@ impl DeviceVisits {
 
     pub fn order_status(&self, now: Instant) -> Option<OrderStatus> {
         let (status, record) = (&self.reporter.status, &self.reporter.record);
-        let cap = self.restrained.wanted.map(|_| self.restrained.cap())?;
+        let cap = self
+            .restrained
+            .wanted
+            .filter(|_| self.restrained.lifted_at.is_none())
+            .map(|_| self.restrained.cap())?;
         // A host that holds over visits no more once it has missed a renewal, and the cap may have run out since.
         let is_stale = self.read_at + self.timing.revert < now && self.restrained.is_read_back;
         let is_for_all = self.hand_backs.iter().all(|number| record.hand_backs.contains(number));
@@ -347,7 +381,7 @@ impl DeviceVisits {
             (Some(cap), Some(kw)) if cap.is_met_by(&self.device, kw) => Compliance::Complied,
             (_, Some(_)) => Compliance::Exceeding,
             (_, None) => match self.restrained.was_within {
-                None if record.has_meter => Compliance::Pending,
+                None if record.has_meter || self.may_ramp_beyond_cap(now) => Compliance::Pending,
                 Some(false) => Compliance::Exceeding,
                 None | Some(true) => Compliance::Unmeasured,
             },

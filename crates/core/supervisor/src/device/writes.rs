@@ -53,6 +53,7 @@ impl DeviceVisits {
             && !has_lease;
         let is_needed =
             self.adjusted.is_due || (done.is_none() && (sheds || (reading.lacks_cap && is_permitted)));
+        let must_wait = must_wait || self.replacing == Replacing::Awaited;
         (is_needed && !must_wait && reading.pending.is_none()).then_some(Change::Adjust(wanted.p))
     }
 
@@ -143,7 +144,7 @@ impl DeviceVisits {
         }
         // It needs time to come down to a new cap too.
         if self.found.lacks_cap && matches!(change, Change::Fallback | Change::Park(_)) {
-            self.conduct.note_new_cap(turn.now);
+            self.conduct.note_new_cap(turn.now + self.ramping.time());
         }
         // A visit can end without a report, and `assign` must not take the device for lapsed after this write.
         if matches!(change, Change::Hold(..)) {

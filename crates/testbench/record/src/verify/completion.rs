@@ -25,8 +25,8 @@ impl<'a> Completion<'a> {
     pub fn of(history: &'a History, session: Session, start_s: f64) -> Self {
         let (own, tree, due_s) =
             (&history.sessions[&session], history.tree, start_s + DEADLINE.as_secs_f64());
-        let [released, applied] =
-            [Kind::Release, Kind::Apply].map(|kind| history.first_where(session, |event| event.kind == kind));
+        let [released, applied] = [Kind::Release, Kind::Apply]
+            .map(|kind| history.first_where(session, |event| event.kind == kind && !event.is_in_place));
         let mut told = vec![NEVER; tree.devices.len()];
         for order in &own.orders {
             told[order.device] = told[order.device].min(order.time_s.unwrap_or(NEVER));

@@ -71,8 +71,8 @@ impl Recovery<'_> {
 
     fn dropped_setpoint(&self) -> Option<Breach> {
         let mut applied = BTreeMap::new();
-        self.history.moves.iter().find_map(|&Event { time_s, bus, kind, session, .. }| {
-            if kind == Kind::Apply {
+        self.history.moves.iter().find_map(|&Event { time_s, bus, kind, session, is_in_place, .. }| {
+            if kind == Kind::Apply && !is_in_place {
                 applied.insert(bus, session);
             }
             let is_dropped = kind == Kind::Release

@@ -21,6 +21,8 @@ pub struct Event {
     pub vote: Option<u64>,
     /// Whether the bus gives that as its reason.
     pub is_out_of_touch: bool,
+    /// Whether it is an apply that overwrites older setpoints. The bus saves that it has applied only at the next.
+    pub is_in_place: bool,
 }
 
 /// A committed setpoint. `device` is the tree's own index.
@@ -235,6 +237,7 @@ impl<'a> Timeline<'a> {
             candidate,
             vote,
             is_out_of_touch,
+            is_in_place: row.reason.as_deref() == Some(crate::rows::IN_PLACE),
         };
         history.end_s = history.end_s.max(time_s);
         if matches!(kind, Kind::Crash | Kind::Restart) {

@@ -52,6 +52,9 @@ impl<'a> Devices<'a> {
             {
                 self.certified[tree].insert(event.session);
             }
+            HostEvent::Report(event) if event.kind == EventKind::Overwrite => {
+                return self.overwrite(tree, bus, event.session);
+            }
             HostEvent::Down(Outage::Kill | Outage::Lease) | HostEvent::LeaseGained { .. } => {
                 self.buses[bus].has_died = true
             }
@@ -84,6 +87,12 @@ impl<'a> Devices<'a> {
             DeviceKind::Flex => told_mw < shed_mw && shed_mw <= 0.0,
             DeviceKind::Battery => told_mw < shed_mw && shed_mw <= device.most_p(),
         }
+    }
+
+    /// The bus's own devices may still hold the old setpoints, but nothing at a neighbour may.
+    fn overwrite(&mut self, tree: usize, bus: usize, session: Session) -> Result<(), Violation> {
+        self.buses[bus].last_applied = session;
+        self.check_order(tree, session, self.network.links(bus).iter().map(|&(other, _)| other))
     }
 
     /// Whoever wrote it, the setpoint must be of the bus's last order, and no adjacent device may hold another session's.
@@ -123,13 +132,23 @@ impl<'a> Devices<'a> {
 
     fn apply(&mut self, tree: usize, bus: usize, session: Session) -> Result<(), Violation> {
         self.buses[bus] = Bus { applying: Some(session), last_applied: session, has_died: false };
+        self.check_order(tree, session, self.network.links(bus).iter().map(|&(other, _)| other).chain([bus]))
+    }
+
+    /// An order to apply must be certified, and none of the buses `near` it may hold another session.
+    fn check_order(
+        &self,
+        tree: usize,
+        session: Session,
+        near: impl Iterator<Item = usize> + Clone,
+    ) -> Result<(), Violation> {
         if !self.certified[tree].contains(&session) {
             let what = "gave its devices setpoints that were never certified".into();
             return Err((Promise::Converged, session, what));
         }
-        let near = || self.network.links(bus).iter().map(|&(other, _)| other).chain([bus]);
-        let held = near().flat_map(|bus| &self.holding[self.network.devices_at(bus)]).flatten().copied();
-        let mut sessions = near().filter_map(|bus| self.buses[bus].applying).chain(held);
+        let held =
+            near.clone().flat_map(|bus| &self.holding[self.network.devices_at(bus)]).flatten().copied();
+        let mut sessions = near.filter_map(|bus| self.buses[bus].applying).chain(held);
         let Some(theirs) = sessions.find(|&theirs| theirs != session) else { return Ok(()) };
         Err((Promise::Adjacent, session, format!("gave orders next to devices that apply session {theirs}")))
     }

@@ -118,3 +118,27 @@ fn a_long_timer_bridges_too() {
         assert_steady(&outputs(&case, &modes_in_session_2(&case, &options), 1));
     }
 }
+
+/// Batteries of these ratings at buses 1 to 3, and a load beyond them. Returns whether each keeps a setpoint throughout.
+fn are_held_throughout(ratings_kva: [u32; 3]) -> [[bool; 3]; 2] {
+    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,0.03,0.02,1,0.95,1.05
+                 2,1,0.03,0.02,1,0.95,1.05\n3,2,0.03,0.02,1,0.95,1.05";
+    let rows = (1..).zip(ratings_kva).map(|(bus, kva)| format!("\n{bus},{bus},battery,{kva},,10,9000,900"));
+    let devices =
+        String::from("device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq") + &String::from_iter(rows);
+    let case = small_case(Some(buses), &devices, "3,,50,20,,\n1,1,0,,-5,5\n2,2,0,,-5,5\n3,3,0,,-5,5");
+    both_drivers(Options::default()).map(|options| {
+        passed(&case, &options);
+        let steps = modes_in_session_2(&case, &options);
+        [0, 1, 2].map(|device| {
+            assert!(matches!(steps[steps.len() - 1][device], Mode::Setpoint(Session(2), _)));
+            steps.iter().all(|modes| matches!(modes[device], Mode::Setpoint(..)))
+        })
+    })
+}
+
+#[test]
+fn of_adjacent_batteries_the_larger_is_never_without_a_setpoint() {
+    assert_eq!(are_held_throughout([20, 10, 30]), [[true, false, true]; 2]);
+    assert_eq!(are_held_throughout([10, 30, 20]), [[false, true, false]; 2]);
+}

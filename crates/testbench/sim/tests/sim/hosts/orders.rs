@@ -551,3 +551,19 @@ fn parking_ends_with_its_order_although_its_host_restarts_before_it_can_take_it_
         assert_eq!(held_kw(&mut fleet, 2), None, "{control:?}");
     }
 }
+
+#[test]
+fn a_host_that_is_displaced_by_a_copy_that_has_died_since_still_caps_its_devices() {
+    let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].is_cut = true;
+    let copy = fleet.copy(1);
+    fleet.run_for(8);
+    fleet.kill(copy);
+    fleet.machines[1].is_cut = false;
+    fleet.run_for(60);
+    assert_eq!((fleet.statuses(1)[0].phase, held_kw(&mut fleet, 1)), (Phase::Displaced, None));
+    cap(&mut fleet, 1, &[1], 1.0, FOR_GOOD);
+    fleet.run_for(5);
+    watch(&mut fleet, 90, &[1], 1.0, "displaced");
+}
