@@ -174,7 +174,9 @@ fn in_session_2_with_a_driver() -> Fleet {
 /// Whether a bus has given its devices the setpoints of session 2.
 fn has_ordered(fleet: &Fleet, bus: u64) -> bool {
     let mut own = fleet.reports.iter().filter(|(at, _)| *at == BusId(bus));
-    own.any(|(_, event)| (event.kind, event.session) == (EventKind::Apply, Session(2)))
+    own.any(|(_, event)| {
+        matches!(event.kind, EventKind::Apply | EventKind::Overwrite) && event.session == Session(2)
+    })
 }
 
 /// Without standbys. Machine 1 is paused just before it writes session 2, and a second copy that cannot reach its device
