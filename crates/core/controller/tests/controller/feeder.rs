@@ -386,7 +386,8 @@ impl Feeder {
                 bus.following = if let Order::Apply { session, .. } = order { Some(session) } else { None };
                 bus.controller.on_done(ticket)
             }
-            Action::Sequel(..) | Action::Shed(_)
+            Action::Sequel(..)
+            | Action::Shed(_)
             | Action::Allow(_)
             | Action::ProbeDevices
             | Action::HandOver(_)

@@ -470,12 +470,12 @@ fn a_load_that_a_commit_assumes_at_its_cap_is_freed_by_the_next_commit_or_after_
         let assumed = LeftOut { device: 0, forecast, range: Default::default(), is_assumed: true };
         bench.supervisor.note_left_out(&[assumed], true);
         (0..150).for_each(|_| bench.restrain(None));
-        assert_eq!((bound_w(&rig.served().words), bench.status().order), (Some(0), None));
+        assert_eq!((bench.status().order, bound_w(&rig.served().words)), (None, Some(0)));
         if has_commit {
             bench.supervisor.note_left_out(&[], true);
         }
         bench.run(freed_after_s);
         bench.restrain(None);
-        assert_eq!((bound_w(&rig.served().words), bench.status().failures), (None, 0));
+        assert_eq!((bench.status().failures, bound_w(&rig.served().words)), (0, None));
     }
 }

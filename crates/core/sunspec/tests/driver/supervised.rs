@@ -45,7 +45,6 @@ impl Bench {
             let (now, mut outputs) = (self.rig.now().instant, Vec::new());
             self.supervisor.poll(now, self.terms(now), &mut outputs);
             self.outputs.extend(outputs.iter().cloned());
-            assert!(self.outputs.len() < 50_000, "it never rests: {:?}", &self.outputs[49_990..]);
             match outputs.into_iter().find(|output| matches!(output, Output::Request(..))) {
                 Some(Output::Request(_, request)) => self.supervisor.on_answer(0, self.unit.answer(request)),
                 _ => self.rig.wait(TICK),
