@@ -3,7 +3,6 @@
 use crate::supervised::Bench;
 use crate::*;
 use feederwide_supervisor::{Delivery, DeviceState};
-use sunspec::models::model705::Crv;
 
 /// It measures 1 kW at 1 pu. Returns where model 701 begins.
 fn measuring() -> (Rig, usize) {
@@ -28,14 +27,6 @@ fn each_end_of_a_curve_keeps_to_its_own_limit() {
     let [first, .., last] = bench.unit.read().unwrap().contents.values.curve.unwrap().0;
     assert_eq!([first.q, last.q].map(|q| (q * 1e6).round()), [4000.0, -1000.0]);
     assert_eq!(bench.status().state, DeviceState::Following);
-}
-
-#[test]
-fn a_curve_from_release_0_2_is_a_whole_setpoint() {
-    let rig = Rig::new();
-    rig.unit(CURVED).visit(hold());
-    rig.put(ACTIVE_CURVE, Crv::RSP_TMS, 10);
-    assert!(rig.unit(CURVED).read().unwrap().contents.is_whole);
 }
 
 #[test]

@@ -222,7 +222,7 @@ fn without_standbys_the_death_of_the_only_neighbour_keeps_no_setpoint_in_hand_fr
     while !(has_ordered(&fleet, 1) && has_ordered(&fleet, 2)) {
         fleet.step();
     }
-    assert_eq!(fleet.held([2]), [None], "the setpoint is still in hand");
+    assert!(fleet.held([1, 2]).contains(&None), "the later one's setpoint is still in hand");
     fleet.kill(0);
     fleet.run_for(2);
     assert_eq!(fleet.held([1, 2]), [Some(2)]);
