@@ -62,6 +62,8 @@ Caution costs a second at 64 kbit/s. We kept it, since without it that test lost
 
 With seed 9601, one site dead and later a tenth cut off, all three profiles served every reachable device and stopped the same 858 controllers. Without faults and with `--upgrades`, `narrowband` took 6 to 9 s.
 
+Without standbys, seed 9301 on `narrowband` took 28 s cold and then 4 to 8 s. Unpaced, two sessions took 62 s and three failed. The slow cold session is not traced.
+
 With every link slow and no limit, 400 buses took the same time with and without it on `field`, and within 0.15 s on `bursty`, where caution is sometimes set off in vain.
 150 seeds of `sweep --modems --failover --layout real` passed, and 99 of 100 with `--upgrades --sites` and no standbys.
 
