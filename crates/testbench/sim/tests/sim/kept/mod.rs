@@ -152,7 +152,10 @@ fn a_forecast_that_is_lost_after_a_misdated_one_has_replaced_it_counts_as_held_u
 #[test]
 #[should_panic(expected = "was in doubt without having voted")]
 fn known_issue_a_clock_that_stands_still_before_the_first_session_makes_the_boot_seem_later() {
-    assert_recovers("stop-before-the-first-session", with_witnesses(20, Profile::Field, 3, 471003797));
+    // About one seed in 50 has the timing for it.
+    for seed in 471003797..471004197 {
+        assert_recovers("stop-before-the-first-session", with_witnesses(20, Profile::Field, 3, seed));
+    }
 }
 
 #[test]
