@@ -1,7 +1,8 @@
 //! What devices are steered by between two sessions' setpoints.
 
 use crate::obedience::small_case;
-use crate::{passed, script, with_script};
+use crate::{checked, passed, script, with_script};
+use feederwide_channel::Profile;
 use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_plant::{Mode, Plant};
@@ -141,4 +142,28 @@ fn are_held_throughout(ratings_kva: [u32; 3]) -> [[bool; 3]; 2] {
 fn of_adjacent_batteries_the_larger_is_never_without_a_setpoint() {
     assert_eq!(are_held_throughout([20, 10, 30]), [[true, false, true]; 2]);
     assert_eq!(are_held_throughout([10, 30, 20]), [[false, true, false]; 2]);
+}
+
+/// A bus waits up to 5 s to change in place before it cancels its client's control, and its neighbours wait for the poll after
+/// that. The 3 s are what one poll took in release 0.4.0 to be confirmed.
+#[test]
+#[should_panic(expected = "over one poll")]
+fn known_issue_clients_that_wait_to_change_in_place_hold_their_neighbours_up() {
+    const POLL_S: f64 = 10.0;
+    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,0.03,0.02,1,0.95,1.05
+                 2,1,0.03,0.02,1,0.95,1.05\n3,2,0.03,0.02,1,0.95,1.05";
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
+                   1,1,battery,10,,10,9000,900\n2,2,battery,20,,10,9000,900\n3,3,battery,30,,10,9000,900";
+    let case = small_case(Some(buses), devices, "3,,50,20,,\n1,1,0,,-5,5\n2,2,0,,-5,5\n3,3,0,,-5,5");
+    for seed in 0..20 {
+        let mut options = Options { seed, links: Profile::Lan, ..Options::default() };
+        options.devices.set_poll(Duration::from_secs_f64(POLL_S));
+        for session in checked(&case, &options) {
+            let took_s = session.applied_s.unwrap() - session.decided_s.unwrap();
+            assert!(
+                took_s < POLL_S + 3.0,
+                "seed {seed}: the last bus applied {took_s} s after the commit, over one poll"
+            );
+        }
+    }
 }

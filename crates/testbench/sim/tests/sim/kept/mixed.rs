@@ -171,3 +171,14 @@ fn a_change_of_its_bus_gives_a_handed_back_inverter_no_range_for_a_curve() {
     let options = Options { orders: true, further_orders: true, ..as_shipped(&case, options) };
     checked(&case.with_solar_fallback(0.004), &options);
 }
+
+/// Its control cannot be replaced while it is out of reach. The adjacent bus holds nothing until that is over.
+#[test]
+#[should_panic(expected = "had a device take a setpoint after its order for session 3")]
+fn known_issue_a_client_that_is_lost_before_a_change_in_place_returns_to_its_old_control() {
+    let (case, mut options) = small_scenario(9_930_000_374);
+    let case = case.with_curves();
+    options = Options { meters: Meters::Erratic, upgrades: true, ..as_shipped(&case, options) };
+    options.devices.set_poll(Duration::from_secs(5));
+    checked(&case, &options);
+}
