@@ -643,4 +643,4 @@ components:
     Phase: { type: string, enum: [joining, idle, solving, voted, released, local_control, applied, failed, in_doubt, displaced] }
     Cause: { type: string, enum: [silent, no_forecast, no_lease, different_settings, different_prices, different_issue_times, different_tables, limit, unproved, inexact, forgotten, superseded, out_of_time] }
     DeviceState: { type: string, enum: [following, released, unconfirmed, lapsed] }
-    EventKind: { type: string, enum: [forecast, converged, decide, release, apply, failed, in_doubt, marked] }
+    EventKind: { type: string, enum: [forecast, converged, decide, release, apply, failed, in_doubt, marked, overwrite] }
