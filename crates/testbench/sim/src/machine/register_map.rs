@@ -74,6 +74,8 @@ pub(super) struct RegisterMap {
     /// The last order whose values were written, and whether a cap that sheds stands in the place of its real power.
     order: (Session, Setpoint),
     is_shedding: bool,
+    /// The real power that this order came with in place of its own.
+    ordered_shed_mw: Option<f64>,
     /// The last of those that was no parking, which has session 0.
     of_session: (Session, Setpoint),
     /// Whether the real power was last written for an operator's cap.
@@ -189,6 +191,7 @@ impl RegisterMap {
             measured: (0, 10_f64.powi(i32::from(watts.1) - 6)),
             order: Default::default(),
             is_shedding: false,
+            ordered_shed_mw: None,
             of_session: Default::default(),
             is_capped: false,
             is_bridging: false,
@@ -435,6 +438,7 @@ impl RegisterMap {
                     !self.holds_setpoint() || self.functions.iter().any(|one| self.is_slow_curve(one));
                 let is_cap_left = self.is_shedding && !span.contains(&self.functions[0].value.start);
                 let is_cap_left = is_cap_left || (self.is_capped && session != Session(0));
+                self.ordered_shed_mw = shed_mw;
                 (self.order, self.is_shedding) = ((session, setpoint), shed_mw.is_some() || is_cap_left)
             }
             Some(Change::Adjust(_)) => {
@@ -558,8 +562,12 @@ impl RegisterMap {
     pub fn shed_mw(&self) -> Option<f64> {
         // Halfway through another order, it still holds the former.
         let held = if let Mode::Setpoint(_, held) = self.mode { held } else { self.order.1 };
-        let is_other = |p: &f64| (p - held.told_p()).abs() > 1e-3 * tolerance::DEVICE_MW;
-        self.value_of(Role::Real).filter(|_| self.is_shedding).filter(is_other)
+        let differs = |p: f64, other: f64| (p - other).abs() > 1e-3 * tolerance::DEVICE_MW;
+        // What a change in place sheds from the next setpoint is not shed from that one.
+        let is_halfway = matches!(self.mode, Mode::Setpoint(session, _) if session < self.order.0);
+        let next_mw = self.ordered_shed_mw.filter(|&mw| is_halfway && self.order.1.told_p() < mw);
+        let is_shed = |&p: &f64| differs(p, held.told_p()) && next_mw.is_none_or(|mw| differs(p, mw));
+        self.value_of(Role::Real).filter(|_| self.is_shedding).filter(is_shed)
     }
 
     /// As [`Registers::bound_mw`](feederwide_plant::Registers::bound_mw). A limit that rests at a fallback cap counts.
