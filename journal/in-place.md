@@ -42,6 +42,27 @@ A kill between the write and the next save makes the restarted bus release once 
 - **The record had a device told before its bus applied,** in 19 of 100 seeds. The order to overwrite is now an event, which the record shows as a release and an apply.
 - **A step of shedding was still on its way,** and landed after that order (3 of 200 seeds with curves). The bus now asks only once no value is being written.
 - **A lost lease made it release,** which it could not confirm, so a client's control ran out (5 of 200 seeds). Without the lease it now keeps what it has.
+- **The check judged a shed power against the wrong setpoint** (seed 9200000017). A battery that sheds got its next real power 1.4 s before its next curve. The simulator counted it as in the old session until then.
+  That power was above the next setpoint, as it must be. Now only a value that came with the next order, and is on its right side, waits to be judged until the device is in that session.
+
+## A setpoint that the end of the lease cuts short
+
+Seed 9200000039 passes in 0.4.0 by its timing alone. At 200 ms a request, writing a setpoint takes 5 s. A witness was paused meanwhile, so the lease ended with both powers in force.
+One inverter still had its fallback cap, and another its slow ramp. Neither counted as following, so nothing renewed them, and they fell back after 28 s.
+
+| | verdict |
+| --- | --- |
+| Treat it as a found setpoint that lacks only its cap | Mended the first inverter, and not the second |
+| Leave the ramp out of what makes a found setpoint whole | A release slows the ramp first, so a restarted host would keep up what it had begun to release. Not built |
+| Let the whole write go on without the lease | It would put real power in force by a right that only keeps it there. Not built |
+| Remember that this very write was cut, and finish it by the right of a renewal | Chosen. Like shedding less, it only moves the device towards the commit |
+
+A write that is cut before both powers are in force still leaves the device at its fallback, as does one under an operator's cap, or one in place.
+
+## Known seeds that this moved
+
+Seeds 6100004726, 6100001639 and 2200000047 passed from this change on, and were not traced again. The second and third show bugs that other seeds still do.
+The first had the check take a client's release for a fallback, because its host died before the confirming poll. That check is unchanged, and no seed is known to show it now.
 
 ## What is left
 

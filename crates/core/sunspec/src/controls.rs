@@ -143,10 +143,11 @@ impl Controls {
             has_reactive = found.is_in_force && found.is_set_up;
             curve = Some(found.value);
         }
+        let has_powers = is_whole && is_in_force && timers_s.iter().all(|&timer_s| timer_s == real.timer_s);
         if let Some(ramp) = self.ramp {
             is_whole &= device.read(ramp).await? == FREE_RAMP;
         }
-        let has_setpoint = is_whole && is_in_force && timers_s.iter().all(|&timer_s| timer_s == real.timer_s);
+        let has_setpoint = has_powers && is_whole;
         is_whole &= real.is_set_up;
         let mut held_mw = Vec::from_iter(real.is_on.then_some(real.value));
         let mut capping = (real.is_set_up && self.real.is_limit()).then_some(&self.real);
@@ -233,6 +234,7 @@ impl Controls {
             contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },
             partial_claim,
             is_whole_but_for_cap: has_setpoint && !has_rivals,
+            has_both_powers: has_powers && !has_rivals && bridge.is_none(),
             held_mw: held_mw.into_iter().chain(bridge.and_then(|bridge| bridge.cap_mw)).reduce(f64::min),
             rests_idle: rests_at.is_some() && !self.is_solar,
             is_half: has_reactive && !real.is_in_force,
@@ -554,6 +556,10 @@ impl Controls {
             self.real.prepare(writer, counts).await?;
         } else {
             self.real.set_value(writer, counts).await?;
+        }
+        // The end of a lease may have cut the setpoint's last writes off.
+        if let Some(ramp) = self.ramp {
+            writer.ensure(ramp, FREE_RAMP).await?;
         }
         if let Some(limit) = unset_limit {
             limit.prepare(writer, limit.counts_within(self.lifted_mw)).await?;

@@ -83,6 +83,8 @@ struct Found {
     is_driven: bool,
     /// Whether it holds the goal's setpoint under our claim.
     is_following: bool,
+    /// Whether that lacks only its last writes, which are to be made without the lease.
+    is_unfinished: bool,
     lacks_cap: bool,
     has_spare_ramp: bool,
     cap_mw: Option<f64>,
@@ -103,6 +105,8 @@ struct Adjusted {
     written: Option<f64>,
     /// Whether the orders or its steps have changed under the setpoint, and the device has yet to show all of that.
     is_due: bool,
+    /// Whether the end of the lease has cut the writing of the setpoint short, and nothing has been written since.
+    is_cut: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -103,6 +103,9 @@ pub struct Reading {
     /// Whether a setpoint is in force, and is whole if the fallback cap is left aside.
     #[serde(default)]
     pub is_whole_but_for_cap: bool,
+    /// The same, if its ramp is left aside too. A release that has only begun looks no different.
+    #[serde(default)]
+    pub has_both_powers: bool,
     /// Whether it has yet to fetch the fallback that is set up for it, or is owed a setting that the driver has displaced.
     #[serde(default)]
     pub owes_fallback: bool,

@@ -154,3 +154,37 @@ fn a_battery_whose_reactive_power_goes_further_alone_has_that_for_under_a_second
         assert!(longest_s.contains(&half.as_secs_f64()), "{p}: {half:?}");
     }
 }
+
+#[test]
+fn a_setpoint_that_the_end_of_the_lease_cuts_short_is_finished_once_both_powers_are_in_force() {
+    let (session, setpoints) = (Session(1), vec![Some(setpoint())]);
+    let (apply, mut finished) = (Order::Apply { session, setpoints, positions: Vec::new() }, 0);
+    let last_written = |rig: &Rig| {
+        [rig.word(Model704::W_RMP), rig.word(Model704::W_MAX_LIM_PCT), rig.word(Model704::W_SET_ENA)]
+    };
+    let cut_after = |ticks: u32| {
+        let mut bench = Bench::starting_at(&Rig::new(), Device { fallback_mw: Some(0.002), ..CURVED });
+        bench.rig.served().timers = Some(Timers::default());
+        bench.supervisor.command(Ticket(0), &Order::Release, &[]);
+        bench.run(11.0);
+        bench.rig.served().write_time = WRITE_TIME;
+        bench.supervisor.command(Ticket(0), &apply, &[]);
+        let now = bench.rig.now().instant;
+        bench.lease = (now + ticks * TICK, Terms { confirmed_at: now, ..Terms::RENEW_ONLY });
+        bench.run((ticks * TICK).as_secs_f64());
+        bench
+    };
+    let whole = last_written(&cut_after(100).rig);
+    for ticks in 1..40 {
+        let mut bench = cut_after(ticks);
+        let left = last_written(&bench.rig);
+        bench.run(60.0);
+        if left[2] == 1 {
+            assert_eq!(last_written(&bench.rig), whole, "cut after {ticks} ticks");
+            finished += usize::from(left != whole);
+        } else {
+            assert_eq!(bench.rig.word(Model704::W_SET_ENA), 0, "it is put in force without the lease");
+        }
+    }
+    assert!(finished >= 4, "only {finished} were cut between their last writes");
+}

@@ -25,6 +25,7 @@ impl DeviceVisits {
         if let Some(change) = change {
             self.note_writes(change, failure.writes, turn);
             self.note_unfinished(change, failure.writes, turn.now);
+            self.note_cut(change, &failure);
             if self.found.lacks_cap && failure.writes == Writes::InDoubt {
                 self.reporter.record.cap_mw = None;
             }

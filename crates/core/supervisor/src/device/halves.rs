@@ -6,11 +6,14 @@
 //! Releasing it only forestalls its timer. So that needs no more right than a renewal, which a successor waits out: the
 //! device must still have the claim and the reactive power that the request left.
 //!
-//! A host that dies there releases nothing, and the half lasts for as long as its renewals were apart. If a battery's two powers move
+//! A setpoint that was cut short with both powers in force is finished instead, by the same right. What it lacks, a lifted cap or a
+//! free ramp, only takes it towards the commit.
+//!
+//! A host that dies between two writes releases nothing, and the half lasts for as long as its renewals were apart. If a battery's two powers move
 //! the voltage in opposite ways, that half goes further than both the setpoint and the fallback. It is then renewed closely.
 
 use super::DeviceVisits;
-use crate::{Change, Claim, Reading, Turn, Values, Writes};
+use crate::{Cause, Change, Claim, Failure, Reading, Turn, Values, Writes};
 use feederwide_model::{ACCURACY_SHARE, Curve, DeviceKind, DeviceTiming, Instant};
 use std::time::Duration;
 
@@ -40,6 +43,24 @@ impl DeviceVisits {
         };
         let until = now + self.timing.write_delay + self.timer().longest_hold();
         self.unfinished = Some(Unfinished { holder: before.holder, curve, until });
+    }
+
+    pub(super) fn note_cut(&mut self, change: Change, failure: &Failure) {
+        self.adjusted.is_cut = match change {
+            Change::Hold(..) => matches!(failure.cause, Cause::Outdated) && failure.writes != Writes::None,
+            Change::Adjust(_) => self.adjusted.is_cut,
+            _ => false,
+        };
+    }
+
+    /// With the lease, the setpoint is written anew. An operator's order has its own rights.
+    pub(super) fn must_finish(&self, reading: &Reading, turn: &Turn) -> bool {
+        self.adjusted.is_cut
+            && reading.has_both_powers
+            && !reading.contents.is_whole
+            && turn.terms.change_until <= turn.now
+            && self.device.has_timer()
+            && self.restrained.wanted.is_none()
     }
 
     /// `done` is the write that `reading` came from.

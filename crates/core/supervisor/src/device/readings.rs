@@ -12,6 +12,8 @@ impl DeviceVisits {
     ) {
         let is_unexplained = self.keeps_unexplained_cap(reading);
         self.note_found(reading);
+        self.adjusted.is_cut &= change.is_none();
+        self.found.is_unfinished = self.must_finish(reading, turn);
         let (contents, is_driven) = (reading.contents, self.found.is_driven);
         if let Some(change) = change {
             self.note_writes(change, Writes::Settled, turn);
@@ -145,7 +147,7 @@ impl DeviceVisits {
             self.permit.contents().is_some_and(|last| counts(before, last.values.p) == counts(now, mw));
         // The same share of another `WMax` is still our setpoint.
         if self.found.is_following && before != now && is_as_before {
-            self.adjusted = Adjusted { read: Some(mw), written: Some(mw), is_due: true };
+            self.adjusted = Adjusted { read: Some(mw), written: Some(mw), is_due: true, is_cut: false };
         }
         self.found = Found {
             resolution: reading.resolution,
@@ -271,6 +273,7 @@ impl DeviceVisits {
             && self.mark != Some(self.holder);
         let is_whole = reading.contents.is_whole
             || is_half_marked
+            || self.found.is_unfinished
             || (self.adjusted.is_due && reading.is_whole_but_for_cap);
         let has = |mw| goal.values(mw, reading.resolution).is_some_and(|values| reading.has_values(values));
         is_whole

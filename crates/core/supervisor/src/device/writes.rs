@@ -46,6 +46,9 @@ impl DeviceVisits {
         let (Wanted::Setpoint(wanted), true) = (self.wanted(), self.found.is_following) else { return None };
         let from_mw = self.goal().values(self.adjusted.read, reading.resolution)?.p;
         let sheds = from_mw != wanted.p && (is_permitted || self.shedding.gives_way(wanted.p, from_mw));
+        if self.found.is_unfinished {
+            return Some(Change::Adjust(from_mw));
+        }
         // The cap that a former incarnation has left may be that of an order which this one has missed.
         let must_wait = matches!(self.goal(), Goal::Keep(_))
             && self.device.kind == DeviceKind::Solar
@@ -129,8 +132,9 @@ impl DeviceVisits {
             Change::Claim(holder) => (self.mark, self.is_mark_blind) = (Some(holder), !self.found.is_driven),
             Change::Hold(_, _, mw) => {
                 (self.adjusted, self.restrained.parked_at) =
-                    (Adjusted { read: mw, written: mw, is_due: false }, None)
+                    (Adjusted { read: mw, written: mw, ..Adjusted::default() }, None)
             }
+            Change::Adjust(_) if self.found.is_unfinished => {}
             Change::Adjust(_) => (self.adjusted.written, self.restrained.parked_at) = (self.lowered(), None),
             Change::Park(power) => self.restrained.parked_at = Some(power),
             Change::Renew | Change::Release | Change::Bridge(_) | Change::Fallback | Change::Rehearse(_) => {}
