@@ -10,6 +10,6 @@ K34, found by the sweep's seeds 57006727 and 6100001449.
 
 **Cost.** Such a session waits for the reloaded bus, and fails if that cannot prove its wide ranges.
 
-**Still open.** A former vote with narrower ranges is still taken. Seed 6100003234 still overstates a mark, and was not traced.
+**Still open.** A former vote with narrower ranges is still taken. Seed 6100003234 overstated a mark in 0.4.0, and was not traced. It passes now, as does 6100007953.
 
 **Test.** `kept::changes::a_reload_in_a_session_overstates_no_exposure`.

@@ -26,7 +26,7 @@ and every sweep with it. 2,000 strained seeds with faults found none. Nor did 19
 **K36 is open.** Two kinds of session do cost more. A battery whose fallback of 14 kW is the optimum can only be told 10 or 20, and is committed at 13% over.
 And the iterate of `sweep --strained` seed 5243 has no time to settle, and is committed at 139% over. No ceiling parts those from the commits above, and the votes say nothing of a far inverter's fallback.
 
-Seed 2200000047 is of the second kind. Its limits contradict each other, and its centre takes no part until 5 s before the decision. Its four commits all have proved gaps near 1,000,000%, and only that one costs more than the fallbacks.
+Seed 2200000047 is of the second kind. Its limits contradict each other, and its centre takes no part until 5 s before the decision. Its four commits all have proved gaps near 1,000,000%, and only that one cost more than the fallbacks. It has passed since setpoints change in place, which mends nothing of this.
 
 **What failed: a second power flow in the votes.** It was built in 899d8480, and undone. Under the softer policies, a session that was open after 15 s ran a second solver with every device fixed, and proved its power flow on two more lanes.
 The centre made no unproved commit whose bound was over 0.5% above that of the fallbacks. That stopped both commits, but:

@@ -14,9 +14,19 @@ macro_rules! still_fails {
     )*};
 }
 
+/// Each test has its seed and its switches.
+macro_rules! passes {
+    ($($test:ident: $seed:literal, $switches:literal;)*) => {$(
+        #[test]
+        fn $test() {
+            Bench::new(1).succeed(&format!("sweep --seeds 1 --threads 1 --from {} {}", $seed, $switches));
+        }
+    )*};
+}
+
 still_fails! {
     known_issue_an_unproved_commit_costs_more_than_the_fallbacks:
-        2200000047_u64, "--curves --strained" => "over that of the fallbacks";
+        5243_u64, "--strained" => "over that of the fallbacks";
     known_issue_a_silent_untimed_device_that_is_moved_is_not_waited_for:
         1300600126_u64, "--orders --untimed --caps --device-request-ms 20" => "gave orders next to devices that apply session 1";
     known_issue_a_setpoint_that_equals_the_parking_ends_with_the_order:
@@ -24,31 +34,32 @@ still_fails! {
     known_issue_the_cost_of_a_calm_strained_session_is_not_proved:
         643000040_u64, "--unbalanced --strained --bare" => "calm, yet the cost is not proved";
     known_issue_a_calm_session_with_mixed_features_does_not_converge:
-        2100004398_u64, "--mixed" => "calm, yet the iteration has not converged";
+        6100007713_u64, "--mixed" => "calm, yet the iteration has not converged";
     known_issue_buses_doubt_beside_a_second_copy_whose_clock_stands_still:
         2332000118_u64, "--bounds --curves --caps --orders" => "was in doubt without having voted";
     known_issue_a_wiped_host_that_boots_alone_with_a_slow_clock_calls_a_commit_failed:
         6100006979_u64, "--mixed" => "reported a committed session as failed";
-    known_issue_a_cap_is_missed_beside_a_clock_that_is_behind:
-        6400006623_u64, "--mixed" => "was not held to its cap";
-    known_issue_the_plant_finds_no_power_flow_for_a_commit_of_best_effort:
-        6400004665_u64, "--mixed" => "by inf pu";
-    known_issue_a_line_is_overloaded_with_every_device_at_its_setpoint:
-        6400003470_u64, "--mixed" => "the plant was beyond its limits";
-    known_issue_a_stepper_stays_away_from_its_proved_position:
-        6400002109_u64, "--mixed" => "although the proof is for";
     known_issue_a_client_is_left_out_although_nothing_has_failed:
         6400000160_u64, "--mixed" => "was left out, although nothing had failed";
-    known_issue_wide_ranges_get_a_mark_that_they_cannot_reach:
-        6100003234_u64, "--mixed" => "which no left-out device comes near";
     known_issue_a_silent_client_s_range_fails_the_session_after_a_restart:
-        6100001639_u64, "--mixed" => "calm, yet the voltage at bus 1 stays";
+        2100004398_u64, "--mixed" => "calm, yet what the devices that are out of reach may do is too wide";
     known_issue_a_reload_parks_a_load_that_its_cap_held_at_0:
         6100004126_u64, "--mixed" => "fell back at";
     known_issue_a_timer_runs_out_in_a_changeover_while_the_only_witness_is_dead:
         6100002598_u64, "--mixed" => "fell back at";
-    known_issue_the_checks_do_not_wait_for_a_client_to_confirm_its_release:
-        6100004726_u64, "--mixed" => "fell back at";
+}
+
+passes! {
+    a_displaced_host_caps_its_devices: 6400006623_u64, "--mixed";
+    a_lifting_leaves_a_commit_of_best_effort_its_power_flow: 6400004665_u64, "--mixed";
+    a_lifting_overloads_no_line_under_a_commit_of_best_effort: 6400003470_u64, "--mixed";
+    a_stepper_reaches_its_proved_position_beside_a_stopped_host: 6400002109_u64, "--mixed";
+    wide_ranges_get_no_mark_that_they_cannot_reach: 6100003234_u64, "--mixed";
+    a_client_whose_host_dies_in_a_changeover_does_not_fall_back: 6100004726_u64, "--mixed";
+    a_battery_that_changes_in_place_may_shed_from_its_next_setpoint:
+        9200000017_u64, "--curves --caps --meters --device-request-ms 200";
+    a_setpoint_is_kept_up_although_the_lease_ends_before_its_cap_is_lifted:
+        9200000039_u64, "--curves --caps --meters --device-request-ms 200";
 }
 
 /// Its host releases two switched-out buses, from different moments on. If it spins, virtual time stands still.
