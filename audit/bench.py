@@ -191,7 +191,7 @@ class Bench:
         self.node_of = {bus: node for node in self.nodes for bus in node.buses}
         self.home_of = dict(self.node_of)
         self.relays, self.losses, self.detours, self.following = [], [], [], {}
-        self.devices_at, self.before_confirming, self.mishaps = {}, [], []
+        self.devices_at, self.inverters, self.before_confirming, self.mishaps = {}, set(), [], []
 
     async def __aenter__(self):
         self.journal = self.cleanup.enter_context(open(self.folder / "journal.jsonl", "w"))
@@ -250,6 +250,7 @@ class Bench:
 
     async def connect_devices(self, node):
         self.devices_at |= {site["bus"]: {one["id"]: plant.Device(one["id"]) for one in site["devices"]} for site in node.sites}
+        self.inverters |= {one["id"] for site in node.sites for one in site["devices"] if one["kind"] == "solar"}
         await asyncio.start_server(self.play_devices, node.host, PLANT_PORT, limit=1 << 26)
 
     async def play_devices(self, reader, writer):
@@ -259,10 +260,10 @@ class Bench:
                 answers, orders = [], []
                 for call in json.loads(await reader.readuntil(b"\n")):
                     device = self.devices_at[call["bus"]][call["device"]]
-                    had_setpoint = device.session is not None
+                    may_overwrite = device.session is not None and device.id not in self.inverters
                     answer, is_order = device.serve(call["request"])
                     answers.append(answer)
-                    orders += [(call["bus"], device.session, had_setpoint)] if is_order else []
+                    orders += [(call["bus"], device.session, may_overwrite)] if is_order else []
                 for bus, session, is_in_place in dict.fromkeys(orders):
                     self.take(bus, session, is_in_place)
                 writer.write(json.dumps(answers).encode() + b"\n")

@@ -70,12 +70,12 @@ def limits_hold(record):
 
 @check
 def neighbours_agree(record):
-    """And so do the devices of one bus, unless one changes in place. A bus applies a session for as long as any of its devices holds it."""
+    """And so do the devices of one bus, unless a battery or a load changes in place. A bus applies a session for as long as any of its devices holds it."""
     holding = defaultdict(list)
     for order in record.notes["order"]:
         bus, session = order["bus"], order["session"]
         holding[bus] = order["holding"]
-        for other in [*[bus] * (not order["is_in_place"]), *record.network.neighbours[bus]] if session else []:
+        for other in [*[bus] * (not order.get("is_in_place")), *record.network.neighbours[bus]] if session else []:
             if others := set(holding[other]) - {session}:
                 yield f"bus {bus} applied session {session} while bus {other} applied {min(others)}"
 

@@ -24,22 +24,31 @@ def check(function):
 
 
 def setpoints(record):
-    """Each change in a device's setpoint, with the sessions that the new one can be from, or None if there is none."""
+    """Each change in a device's setpoint, with the sessions that the new one can be from, or None if there is none.
+
+    A battery or a load that has been half overwritten counts as before, and its change has the later sessions as `begun`.
+    """
     last, former = defaultdict(lambda: (None, None, None)), {}
     for change in record.notes["device"]:
         if last[device := change["device"]] != (held := (change["p"], change["q"], change["curve"])):
             last[device] = held
             sessions = None if held[:2] == (None, None) else record.sessions_of(change)
-            if sessions == set() and former.get(device):
-                sessions = half_overwritten(record, change, former[device])
+            if sessions == set() and former.get(device) and may_change_in_place(record, device):
+                sessions, begun = half_overwritten(record, change, former[device])
+                change = change | dict(begun=begun)
             former[device] = sessions
             yield change, sessions
 
 
+def may_change_in_place(record, device):
+    return not record.network.is_solar[record.network.devices.index(device)]
+
+
 def half_overwritten(record, change, former):
-    """The `former` sessions, if one of its powers is still theirs and the other is of a later commit."""
+    """The `former` sessions and the later ones, if it has one power of each."""
     real, reactive = (record.sessions_of(change | dict.fromkeys(other)) for other in (("q", "curve"), ("p",)))
-    return next((old & former for old, new in ((real, reactive), (reactive, real)) if old & former and max(new, default=0) > max(former)), set())
+    halves = ((old & former, {one for one in new if one > max(former)}) for old, new in ((real, reactive), (reactive, real)))
+    return next(filter(all, halves), (set(), set()))
 
 
 @check
@@ -54,12 +63,14 @@ def adjacent_devices_agree(record):
     """Whenever a device takes a value. Dropping one of its two is the first half of a release.
 
     One that changes in place may do so before another of its own bus, as long as the adjacent buses hold nothing else.
+    That holds from its first new power on.
     """
     following, last = {}, {}
     for change, sessions in setpoints(record):
         before, last[change["device"]], following[change["device"]] = last.get(change["device"], {}), change, sessions
         is_taking = sessions and any(change[name] not in (None, before.get(name)) for name in ("p", "q", "curve"))
-        is_in_place = None not in (before.get("p"), change["p"])
+        is_in_place = None not in (before.get("p"), change["p"]) and may_change_in_place(record, change["device"])
+        sessions = change.get("begun") or sessions
         for bus in [*[change["bus"]] * (not is_in_place), *record.neighbours(change["bus"], max(sessions), change["time"])] if is_taking else []:
             for other in record.devices_at[bus]:
                 if following.get(other) and not following[other] & sessions:
@@ -70,7 +81,7 @@ def adjacent_devices_agree(record):
 def devices_never_go_back(record):
     reached = defaultdict(int)
     for change, sessions in setpoints(record):
-        if sessions and max(sessions) < reached[change["bus"]]:
+        if sessions and max(change.get("begun") or sessions) < reached[change["bus"]]:
             yield f"device {change['device']} took session {max(sessions)} after its bus had {reached[change['bus']]}"
         reached[change["bus"]] = max(reached[change["bus"]], min(sessions or [0]))
 
