@@ -67,6 +67,11 @@ impl Change {
         matches!(self, Self::Restarted | Self::StartedOn(_))
     }
 
+    /// Whether its controller keeps all that it knew.
+    pub fn is_of_pause(self) -> bool {
+        matches!(self, Self::Paused | Self::Resumed)
+    }
+
     pub fn is_crash(self) -> bool {
         matches!(self, Self::Killed | Self::Paused | Self::LeaseEnded)
     }

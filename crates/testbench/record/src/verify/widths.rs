@@ -124,7 +124,8 @@ fn lacks_survivor(history: &History, bus: usize, span_s: Range<f64>) -> bool {
     let released = moves
         .rfind(|event| event.kind == Kind::Release && event.time_s < span_s.end - DEADLINE.as_secs_f64());
     let span_s = released.map_or(span_s.start, |event| event.time_s)..span_s.end;
-    let changes = history.changes.iter().filter(|(time_s, ..)| span_s.contains(time_s));
+    let changes =
+        history.changes.iter().filter(|(time_s, _, change)| span_s.contains(time_s) && !change.is_of_pause());
     let restarted = BTreeSet::from_iter(changes.map(|&(_, at, _)| at));
     let mut events = history.sessions.values().flat_map(|own| &own.events);
     restarted.contains(&bus)

@@ -97,17 +97,20 @@ fn a_whole_rating_is_excused_after_a_restart_of_the_whole_tree_but_not_of_one_bu
     let recipe = Recipe { buses: 12, depth: 4, sessions: 2, start_hour: 8.0, ..Recipe::default() };
     let case = generate(&recipe).unwrap();
     let (bus, device) = *case.network().devices().iter().find(|(_, one)| one.q_per_p.is_none()).unwrap();
-    let is_excused = |who: &str, keys: &str| {
+    let is_excused = |who: &str, keys: &str, others: &str| {
         let lost = script(&format!("who = {{ devices = [{}] }}; {keys}", device.id), "'unreachable'");
         let killed = script(&format!("who = {who}; {keys}; for_s = 1"), "'kill'");
-        let options = with_script(&(lost + &killed));
+        let options = with_script(&(lost + &killed + others));
         let Trial { mut record, summary, .. } = passed(&case, &options);
         record.assumed[0].range.as_mut().unwrap().q_mvar = [-device.s_max_mva, device.s_max_mva];
         let breaches = verify(&case, &record, &summary.allowances(&options)).unwrap().breaches;
         !breaches.iter().any(|breach| breach.detail.contains("is wider than"))
     };
-    assert!(is_excused("'all'", "session = 1; after_s = 290"));
-    assert!(!is_excused(&format!("{{ buses = [{}] }}", case.sites()[bus].bus), "session = 1"));
+    let (own, late) = (format!("{{ buses = [{}] }}", case.sites()[bus].bus), "session = 1; after_s = 290");
+    assert!(is_excused("'all'", late, ""));
+    assert!(!is_excused(&own, "session = 1", ""));
+    let paused = script("who = 'all'; session = 1; after_s = 200; for_s = 1", "'pause'");
+    assert!(!is_excused(&own, late, &paused), "a bus that was only paused is a survivor");
 }
 
 /// No meter reports an overload, so its host has never had it shed.
