@@ -31,7 +31,8 @@ A vote says so only if no session that the bus may have voted in since is still 
 
 **The first commit.** A tree that has lost every disk it can reach, while one site is cut off and holds over, sees just what a new fleet with a dark site sees. Only the client can tell them apart.
 Its session 1 was already believed for devices that lapse within 50 s. It now counts through a holdover too, so a client that starts counting again after such a loss is exposed for ten minutes in place of 45 s.
-The contract already asks for a new number for each session, and now names this case. Three things limit it:
+That is a known issue and no assumption of the contract, since a design could prevent it: the client could say once, and remember having said, that the fleet is new.
+It would need a field in the forecast and state in every client, and was not built. Three things limit it:
 
 - It spares no release. The neighbours remain buffers, so promise 2 does not rest on it.
 - It does not count for a device whose timer is long, dead or missing. That may hold a setpoint of a former fleet.

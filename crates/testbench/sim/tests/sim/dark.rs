@@ -141,6 +141,20 @@ fn a_site_that_dies_just_after_its_vote_is_proved_for_its_setpoints_and_not_for_
     }
 }
 
+/// Its hosts see what they would if their disks were old, and a later commit had given it any setpoint.
+#[test]
+#[should_panic(expected = "its range is its whole rating")]
+fn known_issue_a_silent_device_has_its_whole_rating_as_its_range_after_a_restart_of_the_whole_tree() {
+    let recipe = Recipe { buses: 12, depth: 4, sessions: 2, start_hour: 8.0, ..Recipe::default() };
+    let case = generate(&recipe).unwrap();
+    let (_, device) = case.network().devices().iter().find(|(_, one)| one.q_per_p.is_none()).unwrap();
+    let keys = "session = 1; after_s = 290";
+    let faults = script(&format!("who = {{ devices = [{}] }}; {keys}", device.id), "'unreachable'")
+        + &script(&format!("who = 'all'; {keys}; for_s = 1"), "'kill'");
+    let share = unexplained_share(&case, &passed(&case, &crate::with_script(&faults)), 2);
+    assert!(share < 0.01, "its range is its whole rating: {share}");
+}
+
 /// Its standby has no copy of the iterate, and goes by the devices' records.
 #[test]
 fn a_dark_site_s_inverters_are_known_to_have_had_their_curves() {
@@ -166,7 +180,10 @@ fn a_dark_site_on_an_unbalanced_tree_is_proved(links: Profile, within_s: f64) {
     let fault = script("who = { machine = 9 }; session = 1", "'site_cut_off'")
         + &script("who = 'all'; session = 1", "'mistyped_number'");
     let options = Options { links, ..on_machines(25, &format!("lead_in_s = 40\n{fault}")) };
-    let session = passed(&generate_region(&recipe, 1).unwrap(), &options).summary.sessions.remove(0);
+    let case = generate_region(&recipe, 1).unwrap();
+    let trial = passed(&case, &options);
+    assert!(unexplained_share(&case, &trial, 1) > 0.4, "no range is a whole rating");
+    let session = &trial.summary.sessions[0];
     assert!(session.decided_s.is_some_and(|after_s| after_s < within_s), "{session:?}");
 }
 

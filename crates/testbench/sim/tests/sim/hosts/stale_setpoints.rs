@@ -143,3 +143,35 @@ fn a_tree_that_has_lost_every_disk_keeps_room_for_a_silent_device_s_old_setpoint
 fn known_issue_it_keeps_none_if_the_client_counts_from_1_again() {
     lose_every_disk_beside_a_silent_battery(false, 1);
 }
+
+/// Machine 2 is cut off and renews session 1, while the others lose their disks. The `next` session comes two minutes later.
+fn lose_every_other_disk_beside_a_site_that_holds_over(next: u32) {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 2], true);
+    fleet.run_session(1);
+    fleet.machines[2].is_cut = true;
+    for machine in 0..2 {
+        fleet.machines[machine].missed_buses.insert(3);
+        fleet.wipe(machine);
+        fleet.start(machine);
+    }
+    fleet.run_for(120);
+    fleet.reports.clear();
+    fleet.publish(next, fleet.wall());
+    fleet.run_for(20);
+    assert_eq!(fleet.held([3]), [Some(1)]);
+    let mut own = fleet.reports.iter().filter(|(bus, _)| *bus == BusId(3)).map(|(_, event)| event);
+    let vote = own.rfind(|event| (event.kind, event.session) == (EventKind::Converged, Session(next)));
+    let [least, most] = vote.unwrap().left_out[0].range.p_mw;
+    assert!(least < -0.04 && most > 0.04, "it has room only from {least} to {most}");
+}
+
+#[test]
+fn it_keeps_room_for_the_setpoint_of_a_site_that_holds_over_too() {
+    lose_every_other_disk_beside_a_site_that_holds_over(2);
+}
+
+#[test]
+#[should_panic(expected = "it has room only from")]
+fn known_issue_nor_any_for_a_site_that_holds_over_if_the_client_counts_from_1_minutes_later() {
+    lose_every_other_disk_beside_a_site_that_holds_over(1);
+}
