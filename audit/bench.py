@@ -173,11 +173,12 @@ class Relay:
     def forward(self, datagram, sender):
         losses = (share for (source, to), share in self.bench.losses if (source, to) == (sender, self.node.host))
         if self.bench.noise.random() >= max(losses, default=0):
-            self.inject(datagram)
+            self.inject(datagram, next((relay for relay in self.bench.relays if relay.node.host == sender), None))
 
-    def inject(self, datagram):
+    def inject(self, datagram, source=None):
+        """A node answers where a datagram has come from, so a peer's comes from that peer's relay."""
         with contextlib.suppress(OSError):
-            self.socket.sendto(datagram, (self.node.host, NODE_PORT))
+            (source or self).socket.sendto(datagram, (self.node.host, NODE_PORT))
 
 
 class Bench:
