@@ -74,7 +74,9 @@ def test_results_are_those_of_the_command(command, tmp_path, unbalanced):
         assert (record.folder / name).read_text() == (tmp_path / "record" / name).read_text()
     assert list(record.sessions["outcome"]) == ["applied", "applied"]
     assert len(record.setpoints) == 2 * len(case.devices)
-    assert (record.events["event"] == "apply").sum() == 2 * len(case.buses)
+    # A bus that changes in place has a row for that too.
+    applies = record.events[(record.events["event"] == "apply") & (record.events["reason"] != "in place")]
+    assert len(applies) == len(applies.groupby(["bus", "session"])) == 2 * len(case.buses)
     assert not record.excursions.empty
 
     verdict = record.verify()
