@@ -44,6 +44,11 @@ def may_change_in_place(record, device):
     return not record.network.is_solar[record.network.devices.index(device)]
 
 
+def overwritten_alike(record, change, time):
+    """The sessions up to `time` whose setpoints are those of this `change`. A change in place to one of them shows in no register."""
+    return record.sessions_of(change | dict(time=time)) if may_change_in_place(record, change["device"]) else set()
+
+
 def half_overwritten(record, change, former):
     """The `former` sessions and the later ones, if it has one power of each."""
     real, reactive = (record.sessions_of(change | dict.fromkeys(other)) for other in (("q", "curve"), ("p",)))
@@ -73,7 +78,7 @@ def adjacent_devices_agree(record):
         sessions = change.get("begun") or sessions
         for bus in [*[change["bus"]] * (not is_in_place), *record.neighbours(change["bus"], max(sessions), change["time"])] if is_taking else []:
             for other in record.devices_at[bus]:
-                if following.get(other) and not following[other] & sessions:
+                if following.get(other) and not (following[other] | overwritten_alike(record, last[other], change["time"])) & sessions:
                     yield f"device {change['device']} took session {max(sessions)} while device {other} held {max(following[other])}"
 
 

@@ -43,7 +43,8 @@ def devices_keep_their_setpoints(record):
 
 def fleet_carries_on(record):
     """A device never gets its last setpoint."""
-    record.notes["device"].remove([change for change in record.notes["device"] if markers.is_marker(change["device"])][-1])
+    last = [change for change in record.notes["device"] if markers.is_marker(change["device"])][-1]
+    record.notes["device"] = [change for change in record.notes["device"] if (change["device"], change["p"]) != (last["device"], last["p"])]
 
 
 def healthy_homes_keep_their_leases(record):

@@ -303,7 +303,10 @@ class FleetRecord(Record):
         """By session that every device followed, unless it was left out, the time from its issue until the last did."""
 
         def first_followed(session, device):
-            return next((change["time"] for change in self.history[device] if session in self.sessions_followed(change)), math.inf)
+            # A change in place to the same setpoint shows in no register.
+            decided, is_solar = self.decided(session), self.network.is_solar[self.network.devices.index(device)]
+            before = [] if is_solar else [change | dict(time=decided) for change in self.history[device] if change["time"] < decided][-1:]
+            return next((change["time"] for change in before + self.history[device] if session in self.sessions_followed(change)), math.inf)
 
         whole = (session for session, voted in self.voted.items() if len(voted) == len(self.network_of(session).devices))
         ends = {session: max(first_followed(session, id) for id, power in self.voted[session].items() if power) for session in whole}
