@@ -27,7 +27,7 @@ pub(crate) struct Outbox {
     batches_sent: u32,
     queued: u64,
     /// When the newest batch left that has been acknowledged.
-    delivered_at: Instant,
+    delivered_at: Option<Instant>,
 }
 
 #[derive(Clone, Debug)]
@@ -60,7 +60,7 @@ impl Outbox {
     }
 
     fn is_window_full(&self) -> bool {
-        self.in_flight.len() >= WINDOW && self.overdue.back().is_some_and(|it| it.sent_at > self.delivered_at)
+        self.in_flight.len() >= WINDOW && self.overdue.back().map(|it| it.sent_at) > self.delivered_at
     }
 
     pub fn backlog(&self, shard: HostId) -> usize {
@@ -106,7 +106,7 @@ impl Outbox {
             batches.iter().position(|batch| batch.number == number).and_then(|place| batches.remove(place))
         };
         if let Some(batch) = take(&mut self.in_flight).or_else(|| take(&mut self.overdue)) {
-            self.delivered_at = self.delivered_at.max(batch.sent_at);
+            self.delivered_at = self.delivered_at.max(Some(batch.sent_at));
             batch.fragments.iter().for_each(|number| _ = self.fragments.remove(number));
         }
     }
