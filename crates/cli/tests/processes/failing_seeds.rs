@@ -50,6 +50,8 @@ still_fails! {
 }
 
 passes! {
+    a_commit_at_the_last_moment_does_not_wait_to_change_in_place:
+        6100004757_u64, "--curves --strained --sites --failover --poll-s 5";
     a_displaced_host_caps_its_devices: 6400006623_u64, "--mixed";
     a_lifting_leaves_a_commit_of_best_effort_its_power_flow: 6400004665_u64, "--mixed";
     a_lifting_overloads_no_line_under_a_commit_of_best_effort: 6400003470_u64, "--mixed";

@@ -8,8 +8,9 @@ use feederwide_model::Instant;
 use feederwide_model::timings::DEADLINE;
 use std::time::Duration;
 
-/// A change in place holds the neighbours up by a round trip and a write. From this age on, a session cannot spare that.
-const LATEST: Duration = DEADLINE.saturating_sub(Duration::from_secs(8));
+/// A change in place holds the neighbours up by a round trip and a write, which for a client is a poll. Their own changes
+/// take two polls more. From this age on, a session cannot spare that.
+const LATEST: Duration = DEADLINE.saturating_sub(Duration::from_secs(17));
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PutOff {
