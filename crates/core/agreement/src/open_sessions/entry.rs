@@ -140,10 +140,10 @@ impl<O: Copy> Entry<O> {
         self.opened.unwrap_or(self.start).after(DEADLINE)
     }
 
-    /// When it is to be reported as in doubt, if ever. A bus that `may_have_copy` cannot speak for that one's votes.
-    pub fn doubt_due(&self, may_have_copy: bool) -> Option<Instant> {
+    /// When it is to be reported as in doubt, if ever. A bus `is_unsure` of its votes if it may have a copy, or has been contradicted.
+    pub fn doubt_due(&self, is_unsure: bool) -> Option<Instant> {
         match self.part {
-            _ if may_have_copy || self.has_namesake => Some(self.ends_at()),
+            _ if is_unsure || self.has_namesake => Some(self.ends_at()),
             Part::Voted => Some(self.ends_at()),
             Part::OutOfTouch => Some(self.waits_until()),
             _ if let Some(due) = self.origin.foreign_due => Some(due),
@@ -241,6 +241,9 @@ impl<O: Copy> Entry<O> {
             (self.deadline, self.blocker) = (Deadline::Passed, blocker);
         }
         let failure = self.failure(past.covers(session, issued));
+        // Clocks that were behind at a boot can feign the proof of a failure. A neighbour's word of the commit weighs more.
+        let is_disputed = failure.is_some() && self.is_said_to_be_committed(past);
+        let failure = failure.filter(|_| !is_disputed);
         // It owes no word on another tree's session that had ended before its boot, unless it may have logged the forecast.
         // Nor does it on a rumour that names no tree.
         // If its new tree has committed that session too, it answers with its release.
@@ -253,7 +256,7 @@ impl<O: Copy> Entry<O> {
             || is_rumour
             || (session == committed && self.forecast < Forecast::OnRecord);
         let is_owed = is_out_of_touch || !(self.origin.foreign_due.is_some() && is_excused);
-        let doubt_due = self.doubt_due(past.sole.is_some()).filter(|_| is_owed);
+        let doubt_due = self.doubt_due(past.sole.is_some() || is_disputed).filter(|_| is_owed);
         if (doubt_due.is_some() || failure.is_some()) && self.announce() {
             events.push(Event::Forecast(session));
         }

@@ -47,6 +47,12 @@ impl<O: Copy> Entry<O> {
         }
     }
 
+    /// Whether a neighbour's answer has named this session as committed, by the tree that it was for.
+    pub fn is_said_to_be_committed(&self, past: &Past) -> bool {
+        let (session, tree) = past.membership.commits.newest;
+        session == self.session && !self.is_for_other_buses(tree)
+    }
+
     pub fn is_away(&self, past: &Past) -> bool {
         past.membership.whole_view().is_none_or(|view| self.is_for_other_buses(view))
     }
