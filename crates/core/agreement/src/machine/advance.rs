@@ -58,11 +58,23 @@ impl<P: Payload> Agreement<P> {
         timers.into_iter().flatten().filter(|&at| at > now).min()
     }
 
+    /// Whether the bus has lost its disk, and has only a clock or two, of other buses than its forecast is for. If those are behind,
+    /// a session that it has voted in looks newer than its boot. It would then speak as a survivor, and refute the commit.
+    fn has_other_trees_clocks(&self) -> bool {
+        let named = &self.forecasts.trees;
+        let is_away = !named.is_empty() && !named.iter().any(|&tree| self.membership.view.has_buses_of(tree));
+        is_away
+            && !self.membership.disk.has_vote
+            && !self.calendar.has_majority
+            && !self.recovery.has_survivor()
+    }
+
     fn date_session(&mut self, now: Instant) {
         self.open_sessions.date(self.calendar);
         let issued = self.open_sessions.issued(self.session).filter(|&issued| {
             self.forecasts.real.contains(self.session) && self.calendar.is_fresh(issued, now)
         });
+        let issued = issued.filter(|_| !self.has_other_trees_clocks());
         self.calendar.first_fresh = self.calendar.first_fresh.or(issued);
         if let Some(start) = issued.and_then(|issued| self.calendar.date(issued)) {
             self.inherit_start(start.min(self.heard_at));
