@@ -248,3 +248,35 @@ fn a_clock_that_a_switch_leaves_alone_does_not_stamp_a_boot_earlier() {
 fn known_issue_a_bus_solves_on_its_provisional_forecast_without_need() {
     assert_passes("provisional-after-a-move", with_witnesses(70, Profile::Bursty, 2, 3));
 }
+
+/// One of two hosts has a clock that is 95 s behind. It loses its disk after a commit, while the other's buses are switched out.
+fn wiped_while_parted(seed: u64) -> (feederwide_grid::Case, Options) {
+    let options = Options { orders: true, ..with_witnesses(150, Profile::Field, 2, seed) };
+    read("wiped-while-parted", Options { meters: feederwide_sim::Meters::Erratic, ..options })
+}
+
+/// In about one seed of 200 it refuted the commit, and its neighbour then erased its records and restarted for ever.
+#[test]
+fn a_wiped_host_whose_clock_is_behind_does_not_keep_its_tree_from_recovering() {
+    for seed in 500..700 {
+        let (case, options) = wiped_while_parted(seed);
+        let sessions = feederwide_sim::trial(&case, &options).unwrap().summary.sessions;
+        assert_eq!(sessions.last().unwrap().outcome, Verdict::Applied, "seed {seed}");
+    }
+}
+
+#[test]
+fn it_reports_no_failure_of_a_session_that_it_has_been_told_is_committed() {
+    let (case, options) = wiped_while_parted(0);
+    crate::checked(&case, &options);
+}
+
+/// About one seed in 80 has the timing for it.
+#[test]
+#[should_panic(expected = "reported a committed session as failed")]
+fn known_issue_it_reports_that_failure_if_it_has_not_been_told_yet() {
+    for seed in 0..600 {
+        let (case, options) = wiped_while_parted(seed);
+        crate::checked(&case, &options);
+    }
+}
