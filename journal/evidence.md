@@ -68,7 +68,29 @@ The first form of these mended 6 of the 10 seeds, and the changes above had mend
 A survivor now names the tree that its forecast names, if it has seen it. That mends both as they were shrunk, but each whole seed has [a second doubt](bugs/sweep-seeds-that-still-fail.md#four-seeds-that-were-traced-later).
 The kept case `stop-without-witness` had shown its doubt in one seed of 20, and shows it in none of 300.
 
+That was luck in part: of seeds 0 to 599, release 0.4.0 shows it in 284, and the build with wire 7 in 420 and 421. In seed 420 all three buses restart before any has answered another, so there is no survivor and no fresh forecast.
+The paused buses then move every stamp, which is [the last row of the two runs](two-runs.md#what-the-last-row-leaves-open). Any change of timing can move such a seed into the test's hundred.
+Likewise `stop-before-the-first-session` shows its doubt in one of 50 seeds in both builds, but not in the same one, so its test now tries 400.
+
 **Tried on paper.** *A bus whose site has never changed needs only its neighbour's word.* It may have an old bundle, as a standby that has missed a change does, and would then log a false `failed`. A doubt is the lesser harm.
+
+## A false survivor in a part of the tree
+
+Seed 8200000553 with `--mixed` reported a commit as failed, and never recovered. We took it for a fault of wire 7, since 0.4.0 passes that seed. But its shrunk script, `wiped-while-parted`, fails as often there.
+
+One of two hosts has a clock that is 95 s behind, and loses its disk after a commit, while the other's buses are switched out. Its boot is stamped by its own clock alone, so the forecast looks newer than the boot.
+The argument for stamps needs *the same tree's* clocks. The bus became a survivor that had not voted, and once the tree was whole it refuted the true commit. Its neighbour erased its records, was given the commit again from the other side, and restarted twice a second to the end of the run.
+
+| build | failing seeds of 0 to 599 | of 0 to 1,499: false `failed` | endless restarts |
+| --- | --- | --- | --- |
+| 0.4.0 | 16 | not run | 4 or more in seeds 400 to 1,400 |
+| before | 14 | not run | 2 or more in the same |
+| no survivor on another tree's clocks, if some site is known to be revised | 28 | not run | not run |
+| no `failed` for a session that a neighbour's answer names as committed | 7 | 11 | 8 |
+| that, and no survivor on one or two clocks of a tree that the forecast does not name | 7 | 18 | 0 |
+
+The third row lost. In the seed that we traced, its condition lapsed just as the tree was joined again, probably since the revised neighbour restarts then. The last row was chosen, because a tree that stops for good is far worse than a wrong line in a log.
+Its second change was not measured alone. What is left is probably a race: the stamp can reach a restarted neighbour ahead of both the clocks and the commit. That would need the same change of the wire as [the stopped clock](two-runs.md#what-the-last-row-leaves-open).
 
 ## A replaced machine that still runs
 
