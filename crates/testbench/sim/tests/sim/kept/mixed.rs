@@ -176,9 +176,9 @@ fn a_change_of_its_bus_gives_a_handed_back_inverter_no_range_for_a_curve() {
 #[test]
 #[should_panic(expected = "had a device take a setpoint after its order for session 3")]
 fn known_issue_a_client_that_is_lost_before_a_change_in_place_returns_to_its_old_control() {
-    let (case, mut options) = small_scenario(9_930_000_374);
-    let case = case.with_curves();
-    options = Options { meters: Meters::Erratic, upgrades: true, ..as_shipped(&case, options) };
+    let options = with_witnesses(150, Profile::Lan, 7, 9_930_000_374);
+    let options = Options { meters: Meters::Erratic, upgrades: true, ..options };
+    let (case, mut options) = read("lost-before-a-change-in-place", options);
     options.devices.set_poll(Duration::from_secs(5));
     checked(&case, &options);
 }
