@@ -78,3 +78,103 @@ The first took 3.4 core-hours. The second took 25 to 34 core-minutes a session.
 **A first attempt on the machines was void.** `feederwide plant` panics if a site is cut off before its devices have been served, so no device answered. The rehearsal had no such site, and nobody looked at the plants during the run.
 The second attempt's plants had that mended, and its nodes were unchanged. The two cost 142 core-hours.
 The clocks were -17 to 49 ms off before the run and -11 to 79 ms after it, and `verify` was allowed 0.1 s.
+
+## After the work on dark sites, simulated
+
+### The answer
+**The largest tree no longer fails, but the target is still missed, and an ordinary session is hardly faster.** Three new regions served **98.3%**, against 89.7% with 0.4.0.
+One session of 120 failed, for a capacitor that had never been read. The median commit still takes 11 to 12 times the limit, and its long tail has grown.
+
+This compares `8988cd1c` with the commit "Record a run behind slow modems without standbys", as release builds on 32 idle cores, alternately. Nobody had seen the seeds 927101 to 927103, and each was run once.
+
+    feederwide generate case --region --start 11.5 --sessions 4 --seed SEED
+    feederwide sim case --out record --hosts case/hosts.txt --failover --links bursty --layout real --faults case/outages.toml --seed SEED --buses-at-once 120000
+    feederwide verify case record
+    feederwide timing case record
+
+Each program generated and verified its own case. The new `timing` read both records, the old one with `--machine-delay-ms 50`.
+**The new run is the harder one:** its script has `from_boot`, so a site that is dark at the start has never been heard. On seed 927102, where the cases were compared, that is their only difference. What it costs by itself was not measured.
+
+| for the three seeds | 0.4.0 | now |
+| --- | --- | --- |
+| **served, %** | 91.25, 91.43, 86.31 | 99.98, **94.98**, 99.98 |
+| failed tree-sessions, of 40 | 1, 1, 2. Three are the largest tree's fourth | 0, 1, 0 |
+| devices that answered, but were left out | 0, 0, 0 | **36, 42, 36** |
+| served by a commit with a mark, % of the served | 60, 76, 56 | **94, 97, 93** |
+| marks in a commit of the largest tree | 2 to 1,047 | 15 to 112 |
+| the largest tree decided after, s | 5.4 to 14.5 | 5.1 to 7.7 |
+| the slowest decision, s | 45.2, 14.7, 17.7 | 12.8, 7.1, 9.6 |
+| the last device told, in the median commit, s | 7.4, 7.1, 7.4 | 7.9, 6.4, 7.0 |
+| the same in the worst, s | 74.7, 40.4, 36.5 | 48.0, 40.2, 37.7 |
+| commits in which that took over 30 s | 6, 2, 2 | **8, 3, 5** |
+| seconds outside the limits | 919, 612, 1,532 | 474, 526, 803 |
+| breaches that `verify` found | 1, 4, 1: overstated marks, and one range that was too wide | **1, 0, 2** |
+| the simulator's processor time, s | 4,659, 4,193, 4,353 | 2,603, 2,928, 2,568 |
+| its wall time, s | 317, 290, 311 | 289, 279, 274 |
+
+The new breaches are of one kind, and are not traced: a line is exposed although other setpoints protect it.
+That is by 21% at bus 62100 in session 1 of seed 927101, and by 65 and 67% at bus 117248 in sessions 1 and 2 of seed 927103.
+
+The next tables give the range over the three runs, with 0.4.0 in brackets.
+
+| seconds from the forecast, in the median commit | half of the hosts | 90% | the last | the last, in the worst commit |
+| --- | --- | --- | --- | --- |
+| have voted once | 1.7 to 2.0 (2.4 to 2.9) | 3.6 to 3.9 (4.1 to 4.4) | 4.8 to 5.2 (5.4) | 7.1 to 12.8 (14.7 to 45.2) |
+| have cast the vote that counts | 2.6 to 3.0 (4.5 to 4.8) | 4.0 to 4.1 (5.1) | 4.8 to 5.2 (5.4) | the same |
+| have released | 5.1 to 5.5 (5.6 to 5.7) | 5.2 to 5.6 (5.7 to 6.2) | 6.4 to 8.6 (7.0 to 8.3) | 40.8 to 50.0 (42.7 to 74.7) |
+| have applied | 5.2 to 5.7 (5.8) | 5.9 to 6.4 (6.0 to 6.7) | 7.6 to 9.8 (8.0 to 8.4) | the same |
+| **the limit:** 50 ms for each slow hop on the longest path | | | 0.50 to 0.60 | |
+
+In the median commit, 99.9% of the devices were told after 6.5 to 7.0 s (6.5 to 6.8). At the p99 they never were, since each run has a commit that leaves more out (17.7 to 47.0 s).
+A bus voted 2.8 to 3.4 times on average, and at most 24, 146 and 28 times. The old records do not count votes.
+
+| until 90% had applied, the average host was | % of the time, in the median commit |
+| --- | --- |
+| solving with its neighbours, until its vote | 51 to 53 (68 to 75) |
+| waiting for the other votes | 30 to 32 (11) |
+| waiting for the commit to come | 4.8 to 5.4 (4.3 to 5.3) |
+| waiting for devices and neighbours to release | 2.6 to 2.9 (the same) |
+| done | 6.7 to 9.9 (5.3 to 8.5) |
+
+All of that is waiting for links and timers, since simulated processors and disks take no time. Real hosts have not been measured again.
+
+| why the last were last | commits, of 119 (116) | seconds lost, in the median | at most |
+| --- | --- | --- | --- |
+| before the decision: a bus waited for its neighbours before its first vote | 88 (76) | 4.7 to 5.2 (4.7 to 5.1) | 9.6 (15.9) |
+| a controller elsewhere went down or came back | 14 (14) | 5.1 to 8.8 (8.7 to 11.6) | 9.4 (17.5) |
+| a bus had to vote again | 10 (23) | 2.0 to 4.3 (5.0 to 6.7) | 12.4 (45.1) |
+| a vote was slow to come | 7 (3) | 1.5 to 3.9 (2.0) | 3.9 (2.5) |
+| the last to apply: a fault at or beside the bus | 37 (34) | **26.7 to 31.0** (19.4 to 25.4) | 42.5 (44.7) |
+| it waited for the commit | 57 (47) | 0.2 to 1.3 (0.4 to 0.7) | **29.6** (2.5) |
+| it waited for devices and neighbours to release | 25 (35) | 0.3 to 1.0 (0.8 to 0.9) | **16.5** (2.2) |
+
+### What stands in the way
+1. **A stepper that has never been read fails its whole tree.** In seed 927102, site 339 is cut off from its first start, and has the capacitor of bus 54077. Session 1 of the second tree fails as "it cannot read the position of a regulator or capacitor".
+   That is 9,362 of the 9,476 devices that the three runs did not serve, so all else together costs 0.02%. 0.4.0 committed that session, but its hosts had met. Runs of four sessions give a first session much weight.
+2. **The last first vote.** Half of the hosts have their final vote two seconds sooner than before, and the decision comes only 0.2 to 0.6 s sooner. The rest of the gain became waiting.
+   In three commits of four, the longest step is a bus that does not vote at all until about 5 s. What it waits for is not traced. By the model above, this protocol needs 3.9 to 4.7 s on the congested links alone, so it must cross them less often to come near the limit.
+3. **The tail beside a fault.** In three commits of ten, the last bus applies about half a minute after nine tenths of the hosts. It costs no served device yet, but leaves only 12 s of the deadline.
+   Waits of 16 to 30 s with no fault beside the bus are new, and are not traced.
+4. **Nearly every device is served under a mark.** The largest tree has far fewer marks, but the median commit has 5 or 6, where it had none. Sites that have never been heard may be the cause of that, and of the devices that are left out.
+
+### Half-way, on one tree of 40,000 buses
+This compared 0.4.0 with the commit "Test and describe windows and the narrowed marks of balanced feeders". That has the marks, the guesses and the coarse blocks, but not the findings, the dark starts or the pacing.
+The seeds were 927011 to 927014, 927021 to 927024 and 927031 to 927034, in the real layout with `outages`. Each had four sessions, and those that end in 4 were in the evening. Four seeds ran side by side on 32 idle cores, and the programs alternately.
+
+| | 0.4.0 | that commit |
+| --- | --- | --- |
+| failed sessions | 4 of the 40 whose `verify` ended in time, and session 1 of 927011. The rest of 927011 and 927012 was not read | 1 of 48: session 1 of 927011 |
+| seeds with breaches | 7 of those 10, with overstated marks | 1 of 12: in 927022, a line is exposed by 16% although other setpoints protect it. It is not traced |
+| seconds outside the limits, on all 12 seeds | 2,999 | 1,208 |
+| processor time for four seeds, with `verify` | 5,958 to 7,704 s. The first run was cut off at 400 s | 4,517 to 5,223 s |
+
+That commit decided after 4.8 to 13.9 s, except for 35.3 s in the cold session of 927034. In 12 sessions its last device was told after over 30 s, as happens in 0.4.0 too.
+
+Its two worst sessions were run again at "Drop a test of release 0.2's curves, and let a test find whichever setpoint is in hand". Each case was cut to its first session and that session's faults, and had `from_boot`. So the runs are not the same, and do not show which change helped.
+
+| session 1 of | before | now |
+| --- | --- | --- |
+| 927011 | failed as "not converged (found by bus 34169)", as in 0.4.0 | decided after 6.1 s, and 99.92% served |
+| 927034 | decided after 35.3 s | decided after 6.4 s, and 99.90% served |
+
+`verify` finds no breach in either. It calls the second late, since its last bus applies after 352 s, while `sim` counts it as applied after 48 s. That difference is not traced.
