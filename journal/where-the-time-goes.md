@@ -168,7 +168,7 @@ The seeds were 927011 to 927014, 927021 to 927024 and 927031 to 927034, in the r
 | seconds outside the limits, on all 12 seeds | 2,999 | 1,208 |
 | processor time for four seeds, with `verify` | 5,958 to 7,704 s. The first run was cut off at 400 s | 4,517 to 5,223 s |
 
-That commit decided after 4.8 to 13.9 s, except for 35.3 s in the cold session of 927034. In 12 sessions its last device was told after over 30 s, as happens in 0.4.0 too.
+That commit decided after 4.8 to 13.9 s, except for 35.3 s in the cold session of 927034. In 14 sessions its last device was told after over 30 s, as happens in 0.4.0 too.
 
 Its two worst sessions were run again at "Drop a test of release 0.2's curves, and let a test find whichever setpoint is in hand". Each case was cut to its first session and that session's faults, and had `from_boot`. So the runs are not the same, and do not show which change helped.
 
