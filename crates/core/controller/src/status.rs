@@ -233,6 +233,9 @@ pub struct Applied {
     /// because serde cannot read a key as a number in a status that is flattened into another.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub positions: BTreeMap<String, Position>,
+    /// For each of those whose position was not known, the lowest and the highest that the limits are proved for.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub position_ranges: BTreeMap<String, [Position; 2]>,
 }
 
 /// A limit that cannot be kept.

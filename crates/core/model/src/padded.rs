@@ -39,6 +39,11 @@ pub fn identity(phasors: usize) -> Matrix {
     Matrix::from_diagonal(&Vector::from_fn(|at, _| f64::from(at < 2 * phasors)))
 }
 
+/// The map that multiplies each phasor by its own factor.
+pub fn scaling(factors: &PerPhasor) -> Matrix {
+    Matrix::from_diagonal(&Vector::from_fn(|at, _| factors[at / 2]))
+}
+
 /// The map from a bus's voltages to the one across a `leg`.
 pub fn incidence(leg: &Leg) -> Matrix {
     let mut rows = Matrix::zeros();

@@ -1,6 +1,8 @@
 //! The part of the network that never changes and that one controller is told about.
 
-use crate::{BusId, DeviceId, DeviceRange, Jumps, Port, Power, Softness, Stepper, Wiring, tolerance};
+use crate::{
+    BusId, DeviceId, DeviceRange, Jumps, Port, PositionRange, Power, Softness, Stepper, Wiring, tolerance,
+};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
@@ -69,6 +71,11 @@ impl Site {
     /// The regulators and capacitors that it commands.
     pub fn steppers(&self) -> &[Stepper] {
         self.wiring.as_ref().map_or(&[], |wiring| &wiring.steppers)
+    }
+
+    /// Those of its steppers whose positions a session does not know.
+    pub fn position_ranges(&self) -> &[PositionRange] {
+        self.wiring.as_ref().map_or(&[], |wiring| &wiring.position_ranges)
     }
 
     /// All that its host drives: the devices, and then the steppers.

@@ -13,8 +13,8 @@
 
 use crate::stepper::TAP_RANGE_PU;
 use crate::{
-    Connection, Consumption, Device, DeviceId, PhaseLoad, Phases, Position, Power, Site, Stepper,
-    StepperKind, Term,
+    Connection, Consumption, Device, DeviceId, PhaseLoad, Phases, Position, PositionRange, Power, Site,
+    Stepper, StepperKind, Term,
 };
 use nalgebra::{DMatrix, DVector};
 use serde::{Deserialize, Serialize};
@@ -49,11 +49,13 @@ pub struct Wiring {
     /// The regulators and capacitors that the bus commands.
     // Gains taps that follow the optimum. Their own controls undo the setpoints, and left 1,639 to 2,496 of the IEEE
     // 8500's 8,531 nodes outside their limits at noon. The gain over taps that are merely held was not measured. There
-    // are none unless `steppers.csv` lists them, since each needs a control that takes remote orders, and one that
-    // cannot be read stops its tree's commits. List those that would otherwise move by themselves. See
-    // journal/regulators.md.
+    // are none unless `steppers.csv` lists them, since each needs a control that takes remote orders. List those that
+    // would otherwise move by themselves. See journal/regulators.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub steppers: Vec<Stepper>,
+    /// Where else those may stand whose positions are not known. Only a session has any.
+    #[serde(skip)]
+    pub position_ranges: Vec<PositionRange>,
 }
 
 /// A line, regulator or transformer with coupled phases: an ideal ratio, and then an impedance.

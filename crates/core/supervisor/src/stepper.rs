@@ -340,12 +340,13 @@ impl StepperVisits {
 
     /// One that is not known to be under remote control may be moving unseen.
     fn condition_when_silent(&self) -> DeviceCondition {
-        let known = self.parked_at.filter(|_| !self.has_leapt).and_then(|at| match self.step {
-            Some(Step { reply: Reply::Lost, .. }) => None,
-            Some(Step { reply: Reply::Accepted, to, .. }) if self.doubted_at.is_none() => Some(to),
-            _ => Some(at),
-        });
-        known.map_or(DeviceCondition::OutOfReach, DeviceCondition::Fixed)
+        let Some(at) = self.parked_at.filter(|_| !self.has_leapt) else { return DeviceCondition::OutOfReach };
+        match (self.step, self.doubted_at) {
+            (Some(Step { reply: Reply::Lost, from, to, .. }), None) => DeviceCondition::Between(from, to),
+            (Some(Step { reply: Reply::Lost, .. }), Some(_)) => DeviceCondition::OutOfReach,
+            (Some(Step { reply: Reply::Accepted, to, .. }), None) => DeviceCondition::Fixed(to),
+            _ => DeviceCondition::Fixed(at),
+        }
     }
 
     fn note_step(&mut self, asked: Request, answer: &Answer, now: Instant) {

@@ -88,12 +88,12 @@ impl Site {
 }
 
 #[test]
-fn a_stepper_that_falls_silent_in_a_step_has_no_known_position() {
+fn a_stepper_that_falls_silent_in_a_step_may_be_at_either_end_of_that() {
     let mut site = Site { falls_silent_in_a_step: true, ..Site::new() };
     site.order(1, 1);
-    assert_eq!((site.wait(), site.position), (Some(DeviceCondition::OutOfReach), 1));
+    assert_eq!((site.wait(), site.position), (Some(DeviceCondition::Between(0, 1)), 1));
     site.restart();
-    assert_eq!(site.wait(), Some(DeviceCondition::OutOfReach));
+    assert_eq!(site.wait(), Some(DeviceCondition::Between(0, 1)));
     site.is_silent = false;
     assert_eq!(site.wait(), Some(DeviceCondition::Movable(1)));
 }

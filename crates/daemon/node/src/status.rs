@@ -289,7 +289,10 @@ const MOVING_S: f64 = 30.0;
 /// Says so if a device is not known to do what the proof of these setpoints counts on.
 fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
     let DeviceStatus { device, state, position, problem, .. } = status;
-    if let Some(&committed) = applied.positions.get(&device.to_string()) {
+    if let Some(&[low, high]) = applied.position_ranges.get(&device.to_string()) {
+        let beyond = position.filter(|at| !(low..=high).contains(at));
+        beyond.map(|at| format!("device {device} is in position {at}, and the proof is for {low} to {high}"))
+    } else if let Some(&committed) = applied.positions.get(&device.to_string()) {
         let is_moving = *state == DeviceState::Unconfirmed && problem.is_none() && applied.age_s < MOVING_S;
         (*position != Some(committed) && !is_moving)
             .then(|| format!("device {device} has not been found in position {committed}"))

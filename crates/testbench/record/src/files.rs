@@ -69,7 +69,8 @@ const ASSUMED: Format<12> = (
 const EXPOSED: Format<4> = ("exposed.csv", EXCEEDED.1);
 const EXCEEDED: Format<4> = ("exceeded.csv", ["session", "bus", "limit", "excess"]);
 const CHARGES: Format<5> = ("charges.csv", ["session", "device", "soc", "cost_p", "cost_pp"]);
-const POSITIONS: Format<4> = ("positions.csv", ["time_s", "session", "device", "position"]);
+const POSITIONS: Format<6> =
+    ("positions.csv", ["time_s", "session", "device", "position", "lowest", "highest"]);
 const VOTES: Format<4> = ("votes.csv", ["source", "session", "votes", "most_votes"]);
 const MACHINES: Format<2> = ("machines.csv", ["bus", "machine"]);
 
@@ -166,9 +167,10 @@ impl Sink for Files {
                 let [soc, cost_p, cost_pp] = [soc, offer.cost_p, offer.cost_pp].map(OrEmpty);
                 writeln!(self.optional(CHARGES)?, "{session},{device},{soc},{cost_p},{cost_pp}")
             }
-            Row::Position(PositionRow { time_s, session, device, position }) => {
+            Row::Position(PositionRow { time_s, session, device, position, range }) => {
                 let time = OrEmpty(time_s.map(Seconds));
-                writeln!(self.optional(POSITIONS)?, "{time},{session},{device},{position}")
+                let [lowest, highest] = [0, 1].map(|end| OrEmpty(range.map(|ends| ends[end])));
+                writeln!(self.optional(POSITIONS)?, "{time},{session},{device},{position},{lowest},{highest}")
             }
             Row::Votes(VotesRow { source, session, all, most }) => {
                 writeln!(self.optional(VOTES)?, "{source},{session},{all},{most}")
@@ -343,7 +345,13 @@ pub(crate) fn read_rows(
     read_optional(folder, EXCEEDED, |cells| take(EXCEEDED.0, cells[0], Row::Exceeded(exceeded(cells)?)))?;
     read_optional(folder, EXPOSED, |cells| take(EXPOSED.0, cells[0], Row::Exposed(exceeded(cells)?)))?;
     read_optional(folder, VOTES, |cells| take(VOTES.0, cells[0], votes(cells)?))?;
-    read_optional(folder, POSITIONS, |cells| take(POSITIONS.0, cells[0], position(cells)?)).map(drop)
+    if folder.join(POSITIONS.0).exists() {
+        let mut rows = Table::open_with_optional(&folder.join(POSITIONS.0), POSITIONS.1, &POSITIONS.1[4..])?;
+        while let Some(cells) = rows.next_row()? {
+            take(POSITIONS.0, cells[0], position(cells)?)?;
+        }
+    }
+    Ok(())
 }
 
 /// An event of an unknown name is skipped.
@@ -412,8 +420,9 @@ fn votes([source, session, all, most]: [Cell; 4]) -> Result<Row, InputError> {
     Ok(Row::Votes(VotesRow { source, session, all: all.integer()?, most: most.integer()? }))
 }
 
-fn position([time, session, device, position]: [Cell; 4]) -> Result<Row, InputError> {
+fn position([time, session, device, position, lowest, highest]: [Cell; 6]) -> Result<Row, InputError> {
     let (time_s, session) = (time.optional(Cell::number)?, Session(session.integer()?));
     let (device, position) = (DeviceId(device.integer()?), position.integer()?);
-    Ok(Row::Position(PositionRow { time_s, session, device, position }))
+    let range = lowest.optional(|lowest| Ok([lowest.integer()?, highest.integer()?]))?;
+    Ok(Row::Position(PositionRow { time_s, session, device, position, range }))
 }

@@ -3,7 +3,7 @@
 //! A slow session has a hundred for each bus, so they share their allocations.
 
 use feederwide_controller::{Event, LeftOut};
-use feederwide_model::{Port, Position, Setpoint, Violation};
+use feederwide_model::{Port, Position, PositionRange, Setpoint, Violation};
 
 #[derive(Default)]
 pub(crate) struct OpenVotes {
@@ -16,6 +16,7 @@ pub(crate) struct OpenVotes {
     positions: Vec<Position>,
     left_out: Vec<LeftOut>,
     exposed: Vec<Violation>,
+    position_ranges: Vec<PositionRange>,
 }
 
 struct Head {
@@ -24,7 +25,7 @@ struct Head {
     is_provisional: bool,
     is_unproved: bool,
     /// Where its part of each list ends, and the next vote's begins.
-    ends: [u32; 6],
+    ends: [u32; 7],
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +40,7 @@ pub(crate) struct Vote<'a> {
     pub positions: &'a [Position],
     pub left_out: &'a [LeftOut],
     pub exposed: &'a [Violation],
+    pub position_ranges: &'a [PositionRange],
 }
 
 impl OpenVotes {
@@ -51,6 +53,7 @@ impl OpenVotes {
         self.positions.extend(&event.positions);
         self.left_out.extend(&event.left_out);
         self.exposed.extend(&event.exposed);
+        self.position_ranges.extend(&event.position_ranges);
         self.gap_shares.extend(event.gap_share.map(|share| (number, share)));
         let lengths = [
             self.setpoints.len(),
@@ -59,6 +62,7 @@ impl OpenVotes {
             self.positions.len(),
             self.left_out.len(),
             self.exposed.len(),
+            self.position_ranges.len(),
         ];
         let ends = lengths.map(|end| end as u32);
         let &Event { is_provisional, is_unproved, .. } = event;
@@ -74,7 +78,7 @@ impl OpenVotes {
 
     fn at(&self, place: usize) -> Vote<'_> {
         let head = &self.heads[place];
-        let starts = self.heads[..place].last().map_or([0; 6], |before| before.ends);
+        let starts = self.heads[..place].last().map_or([0; 7], |before| before.ends);
         let part = |list: usize| starts[list] as usize..head.ends[list] as usize;
         Vote {
             time_s: head.time_s,
@@ -87,6 +91,7 @@ impl OpenVotes {
             positions: &self.positions[part(3)],
             left_out: &self.left_out[part(4)],
             exposed: &self.exposed[part(5)],
+            position_ranges: &self.position_ranges[part(6)],
         }
     }
 }

@@ -100,7 +100,16 @@ impl PhaseSpec {
 
     fn wiring(&self, no_load: Phasors, branch: Option<Branch>) -> Wiring {
         let Self { phases, shunt, connections, steppers, .. } = self.clone();
-        Wiring { phases, no_load, shunt, branch, children: Vec::new(), connections, steppers }
+        Wiring {
+            phases,
+            no_load,
+            shunt,
+            branch,
+            children: Vec::new(),
+            connections,
+            steppers,
+            position_ranges: Vec::new(),
+        }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use crate::{Conditions, Network, Tree};
 use feederwide_model::{
-    Device, DeviceKind, DeviceRange, FlowLimit, Leg, Limit, LimitCost, Line, PhaseLoad, Power, Site, Wiring,
-    tolerance,
+    Device, DeviceId, DeviceKind, DeviceRange, FlowLimit, Leg, Limit, LimitCost, Line, PhaseLoad, Position,
+    Power, Site, Wiring, tolerance,
 };
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -23,6 +23,7 @@ pub struct Problem<'a> {
     has_targets: bool,
     /// For each bus, or for none.
     room: &'a [Room],
+    positions: &'a BTreeMap<DeviceId, Position>,
 }
 
 /// How far an optimum is to stay inside one bus's limits.
@@ -56,12 +57,31 @@ impl<'a> Problem<'a> {
     pub fn new(network: &'a Network, tree: &'a Tree, conditions: &'a Conditions) -> Self {
         let (devices, ranges) =
             (&network.devices()[tree.devices.clone()], &conditions.ranges[tree.devices.clone()]);
-        Self { network, tree, conditions, devices, ranges, has_targets: true, room: &[] }
+        Self {
+            network,
+            tree,
+            conditions,
+            devices,
+            ranges,
+            has_targets: true,
+            room: &[],
+            positions: &conditions.positions,
+        }
     }
 
     /// The same problem, in which a solver keeps this `room` at each bus. Setpoints are still assessed by the true limits.
     pub fn with_room(self, room: &'a [Room]) -> Self {
         Self { room, ..self }
+    }
+
+    /// The steppers that stand elsewhere than in the network.
+    pub fn positions(&self) -> &'a BTreeMap<DeviceId, Position> {
+        self.positions
+    }
+
+    /// The same problem with other such `positions`.
+    pub fn with_positions(self, positions: &'a BTreeMap<DeviceId, Position>) -> Self {
+        Self { positions, ..self }
     }
 
     /// One `limit` of one `leg` of a `bus`, as a solver is to keep it.
@@ -180,7 +200,7 @@ impl<'a> Problem<'a> {
             Wiring::clone(self.sites()[bus].wiring.as_ref().expect("only an unbalanced bus has a wiring"));
         wiring.set_positions(self.phase_loads(bus));
         for (place, stepper) in self.sites()[bus].steppers().iter().enumerate() {
-            if let Some(&position) = self.conditions.positions.get(&stepper.id) {
+            if let Some(&position) = self.positions.get(&stepper.id) {
                 wiring.move_stepper(place, position);
             }
         }

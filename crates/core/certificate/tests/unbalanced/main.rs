@@ -7,6 +7,7 @@ mod ranges;
 mod search;
 #[path = "../silent/mod.rs"]
 mod silent;
+mod steppers;
 mod three_phase_inverter;
 mod weak_service;
 

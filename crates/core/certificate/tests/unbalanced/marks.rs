@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 
 /// The whole tolerances by which each limit is at most passed. One that is left out keeps its tolerance.
-type Excesses = BTreeMap<(BusId, Limit), u16>;
+pub type Excesses = BTreeMap<(BusId, Limit), u16>;
 
 impl FrozenTree {
     fn outlook(&self, bus: usize, towards: Option<Port>) -> Outlook {
@@ -24,7 +24,7 @@ impl FrozenTree {
     }
 
     /// Those of the votes, and those of the commit's wave from this `centre`.
-    fn marks(&self, centre: usize) -> [Excesses; 2] {
+    pub fn marks(&self, centre: usize) -> [Excesses; 2] {
         let (mut pending, mut marks) = (vec![(centre, None, Vec::new())], <[Excesses; 2]>::default());
         while let Some((bus, inward, told)) = pending.pop() {
             let outlook = self.outlook(bus, inward);

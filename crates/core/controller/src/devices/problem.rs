@@ -47,6 +47,7 @@ impl Devices {
             for (place, stepper) in self.steppers.iter().enumerate() {
                 wiring.move_stepper(place, stepper.position());
             }
+            wiring.position_ranges = self.position_ranges();
         }
         let (mut narrowed, mut resolutions, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
         let mut parts = Vec::new();

@@ -14,7 +14,7 @@ pub(crate) enum Objection {
     /// The proof would count on devices that nobody tells anything.
     #[error("some hosts drive their devices, and others have the driver \"advisory\"")]
     PartlyAdvisory,
-    /// A proof holds only for the positions that it was made for.
+    /// Only a host of wire 6 says this. It has no proof for a range of positions.
     #[error("it cannot read the position of a regulator or capacitor")]
     UnknownPosition,
     /// It could not carry out a commit.

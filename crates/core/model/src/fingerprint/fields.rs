@@ -85,7 +85,7 @@ impl Bytes {
 
     fn add_wiring(
         &mut self,
-        Wiring { phases, no_load, shunt, branch, children, connections, steppers }: &Wiring,
+        Wiring { phases, no_load, shunt, branch, children, connections, steppers, position_ranges: _ }: &Wiring,
     ) {
         self.add((phases, no_load, shunt));
         self.add_each(

@@ -22,6 +22,7 @@ fn wiring(site: &Site) -> Wiring {
     let tie = |_| Tie { phases: phases.clone(), projection: DMatrix::identity(1, 1) };
     Wiring {
         steppers: Vec::new(),
+        position_ranges: Vec::new(),
         branch: site.line.map(branch),
         children: site.child_ports().map(tie).collect(),
         connections: [(site.devices[0].id, Connection::Ground(1))].into(),

@@ -541,6 +541,10 @@ components:
               type: object
               description: By number, the committed position of each regulator and capacitor that the bus commands.
               additionalProperties: { type: integer }
+            position_ranges:
+              type: object
+              description: For each of those that could not be read, the lowest and the highest position that the limits were proved for.
+              additionalProperties: { type: array, items: { type: integer }, minItems: 2, maxItems: 2 }
             left_out:
               description: The devices without a setpoint. The limits were proved for all that each may do, and the cost for its fallback.
               type: array

@@ -93,7 +93,7 @@ pub fn has_setpoint(history: &History, device: usize, at_s: f64) -> bool {
     })
 }
 
-/// Whether each stepper had long been in its committed position by `end_s`.
+/// Whether each stepper had long been in a position that is proved, by `end_s`.
 fn steppers_obey(history: &History, own: &SessionHistory, end_s: f64) -> bool {
     history.case.network().steppers().all(|(_, stepper)| {
         let steps = history.steps.iter().filter(|step| step.device == stepper.id);
@@ -101,6 +101,11 @@ fn steppers_obey(history: &History, own: &SessionHistory, end_s: f64) -> bool {
             steps.filter_map(|step| Some((step.time_s.filter(|&time_s| time_s < end_s)?, step.position)));
         let (since_s, position) =
             last.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((f64::NEG_INFINITY, stepper.position));
-        own.positions.get(&stepper.id).is_none_or(|&goal| goal == position && since_s + SETTLING_S < end_s)
+        let proved = own
+            .position_ranges
+            .get(&stepper.id)
+            .copied()
+            .or(own.positions.get(&stepper.id).map(|&at| [at; 2]));
+        proved.is_none_or(|[low, high]| (low..=high).contains(&position) && since_s + SETTLING_S < end_s)
     })
 }

@@ -10,6 +10,7 @@ mod faults;
 mod left_out;
 mod marks;
 mod orders;
+mod positions;
 mod ranges;
 mod recovery;
 mod room;

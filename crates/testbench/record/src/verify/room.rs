@@ -2,6 +2,7 @@
 //!
 //! That judges the cost of a commit which keeps room, and the excesses that it declares where it keeps none.
 
+use super::positions;
 use super::timeline::SessionHistory;
 use super::windows::{Reversal, reversals};
 use crate::RecordedRange;
@@ -65,25 +66,28 @@ impl<'a> Enclosure<'a> {
                 .filter(|range| count(range))
                 .map_or(InjectionRange::point(committed[at]), |range| range.of(device))
         };
-        let ranges =
-            (!own.ranges.is_empty()).then(|| Vec::from_iter(problem.devices().enumerate().map(range)))?;
-        let flows_at = |injections: &[Power]| -> BTreeMap<_, _> {
+        let corners = positions::corners(own, problem);
+        let ranges = own.has_ranges().then(|| Vec::from_iter(problem.devices().enumerate().map(range)))?;
+        let flows_at = |problem: Problem, injections: &[Power]| -> BTreeMap<_, _> {
             let state = problem.flow_limits().next().and_then(|_| problem.power_flow(injections));
             let flows = state.iter().flat_map(|state| problem.bounded_flows(state));
             flows.map(|(bus, limit, mw)| (bus, (limit, mw))).collect()
         };
-        let bounded = flows_at(committed);
+        let bounded = flows_at(problem, committed);
         let swings_mw = |bus: BusId| {
             let Some(&(_, expected_mw)) = bounded.get(&bus) else { return [0.0; 2] };
             [1.0, -1.0].map(|sign| {
-                let swing_mw = |at: &[Power]| Some(sign * (flows_at(at).get(&bus)?.1 - expected_mw));
-                let corners = REACTIVE_WEIGHTS.map(|q| corner(&ranges, Power { p: -sign, q }));
-                corners.iter().filter_map(|at| swing_mw(at)).fold(0.0, f64::max)
+                let ends = REACTIVE_WEIGHTS.map(|q| corner(&ranges, Power { p: -sign, q }));
+                let problems = corners.iter().map(|at| problem.with_positions(at)).chain([problem]);
+                let flows = problems.flat_map(|problem| ends.iter().map(move |at| flows_at(problem, at)));
+                flows.filter_map(|flows| Some(sign * (flows.get(&bus)?.1 - expected_mw))).fold(0.0, f64::max)
             })
         };
         let flows_mw = problem.sites().iter().map(|site| swings_mw(site.bus)).collect();
-        let (buses, reversals) =
-            (problem.enclose_legs(&ranges)?, reversals(problem, committed, &ranges).unwrap_or_default());
+        let (buses, reversals) = (
+            positions::enclose_legs(problem, &ranges, &corners)?,
+            reversals(problem, committed, &ranges).unwrap_or_default(),
+        );
         Some(Self { problem, ranges, committed: committed.to_vec(), flows_mw, bounded, buses, reversals })
     }
 

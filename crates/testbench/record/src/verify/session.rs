@@ -4,7 +4,7 @@ use super::completion::Completion;
 use super::room::Enclosure;
 use super::timeline::SessionHistory;
 use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S, SessionRow};
-use super::{marks, ranges};
+use super::{marks, positions, ranges};
 use crate::{AFTERMATH_S, Kind, TreeAllowances};
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
@@ -248,7 +248,9 @@ impl SessionCheck<'_> {
         let assessment = problem.assess(&powers(&setpoints));
         if !assessment.is_feasible() {
             self.breach(Promise::Converged, format!("limits are broken: {assessment}"));
-        } else if let Some(violation) = self.undeclared_excess(&powers(&setpoints), &BTreeSet::new()) {
+        } else if let Some(violation) =
+            self.undeclared_excess(problem.positions(), &powers(&setpoints), &BTreeSet::new())
+        {
             self.breach(Promise::Converged, format!("{violation}, which is more than was declared"));
         }
         self.check_against_fallbacks(assessment.cost);
@@ -294,7 +296,7 @@ impl SessionCheck<'_> {
         let unnarrowed = marks::unnarrowed(self.history, self.session, start_s + DEADLINE_S);
         let narrowed =
             Vec::from_iter(self.own.exposed.iter().copied().filter(|mark| !unnarrowed.contains(&mark.bus)));
-        if self.own.ranges.is_empty() && !narrowed.is_empty() {
+        if !self.own.has_ranges() && !narrowed.is_empty() {
             self.breach(
                 Promise::Converged,
                 "limits are declared to be exposed, although no device was left out",
@@ -327,19 +329,27 @@ impl SessionCheck<'_> {
     /// The limits hold for whatever the devices that were left out may do, and no curve answers that.
     fn check_ranges(&mut self, as_given: Problem) {
         let Ok(setpoints) = self.committed_setpoints() else { return };
-        if let Some(fault) = ranges::fault(self.own, as_given) {
+        let of_steppers = positions::fault(self.history, self.session, self.faults);
+        if let Some(fault) = ranges::fault(self.own, as_given).or(of_steppers) {
             self.breach(Promise::Converged, fault);
         }
+        let (committed, corners) = (powers(&setpoints), positions::corners(self.own, as_given));
+        let outcomes = ranges::outcomes(self.own, as_given, &committed);
+        let moved = corners.iter().map(|at| as_given.with_positions(at));
+        let moved =
+            moved.flat_map(|problem| outcomes.iter().chain([&committed]).map(move |at| (problem, at)));
         let fault =
-            ranges::outcomes(self.own, as_given, &powers(&setpoints)).into_iter().find_map(|injections| {
-                let assessment = as_given.assess(&injections);
+            outcomes.iter().map(|at| (as_given, at)).chain(moved).find_map(|(problem, injections)| {
+                let assessment = problem.assess(injections);
                 let is_declared = as_given.is_best_effort() || !self.own.exposed.is_empty();
                 let is_broken = match is_declared && assessment.worst_excess.is_finite() {
-                    true => self.undeclared_excess(&injections, &self.own.exposed).is_some(),
+                    true => {
+                        self.undeclared_excess(problem.positions(), injections, &self.own.exposed).is_some()
+                    }
                     false => assessment.worst_excess > 1.0,
                 };
-                let curve = ranges::answering_curve(as_given, &setpoints, &injections)
-                    .filter(|_| !self.own.ranges.is_empty());
+                let curve = ranges::answering_curve(problem, &setpoints, injections)
+                    .filter(|_| self.own.has_ranges());
                 is_broken.then(|| assessment.to_string()).or(curve)
             });
         if let Some(fault) = fault {
@@ -375,12 +385,17 @@ impl SessionCheck<'_> {
     }
 
     /// With best effort: the worst limit that is exceeded by more than was declared, and its tolerance.
-    fn undeclared_excess(&self, setpoints: &[Power], further: &BTreeSet<Violation>) -> Option<Violation> {
+    fn undeclared_excess(
+        &self,
+        positions: &positions::Positions,
+        setpoints: &[Power],
+        further: &BTreeSet<Violation>,
+    ) -> Option<Violation> {
         let declared =
             self.own.exceeded.iter().map(|one| one.with_tolerance()).chain(further.iter().copied());
         let declared: BTreeMap<_, _> = declared.map(|one| ((one.bus, one.limit), one.tolerances())).collect();
         let mut violations = (self.problem.is_best_effort() || !further.is_empty())
-            .then(|| self.problem.violations(setpoints))?
+            .then(|| self.problem.with_positions(positions).violations(setpoints))?
             .into_iter();
         violations.find(|one| one.tolerances() > *declared.get(&(one.bus, one.limit)).unwrap_or(&1))
     }

@@ -84,6 +84,8 @@ pub struct SessionHistory {
     pub orders: Vec<Order>,
     /// The committed position of each stepper.
     pub positions: BTreeMap<DeviceId, Position>,
+    /// The lowest and the highest that it is proved for, of those whose positions it did not know.
+    pub position_ranges: BTreeMap<DeviceId, [Position; 2]>,
     /// The devices that it left out, by the tree's own indices.
     pub left_out: BTreeSet<usize>,
     /// The caps that some of those were proved with, in place of the case's.
@@ -103,6 +105,13 @@ pub struct SessionHistory {
     pub certified_gap: Option<f64>,
     /// Whether it was committed as safe, at an unproved cost.
     pub is_unproved: bool,
+}
+
+impl SessionHistory {
+    /// Whether its commit has any, of a device or of a stepper.
+    pub fn has_ranges(&self) -> bool {
+        !(self.ranges.is_empty() && self.position_ranges.is_empty())
+    }
 }
 
 /// All that happened in one tree.
@@ -270,6 +279,7 @@ impl<'a> Timeline<'a> {
         let (bus, _) = found.ok_or_else(|| format!("device {} is no stepper of the case", row.device))?;
         let history = &mut self.histories[network.tree_of(bus)];
         let own = history.sessions.entry(row.session).or_default();
+        own.position_ranges.extend(row.range.map(|ends| (row.device, ends)));
         match row.time_s {
             Some(_) => history.steps.push(row),
             None => own.positions.extend([(row.device, row.position)]),

@@ -106,6 +106,27 @@ fn one_that_is_out_of_reach_is_held_where_it_was_even_through_a_restart() {
     assert!(!steps.is_empty() && steps.iter().all(|&(session, _)| session > 3), "{steps:?}");
 }
 
+/// Its bus has never read it, so it may stand anywhere.
+#[test]
+fn one_that_has_never_answered_is_proved_for_all_its_positions() {
+    let capacitor = Stepper { kind: StepperKind::Capacitor, step: 0.05, lowest: 0, highest: 1, ..REGULATOR };
+    let lost = script("session = 1; who = { devices = [900] }; for_s = 500", "'unreachable'");
+    let options = with_script(&format!("lead_in_s = 120.0\nfrom_boot = true\n{lost}"));
+    for stepper in [capacitor, Stepper { lowest: -2, highest: 1, ..REGULATOR }, REGULATOR] {
+        let case = feeder(stepper, 1.0, 3);
+        let (mut record, summary) = unchecked(&case, &options);
+        let found = |record: &Record| verify(&case, record, &summary.allowances(&options)).unwrap().breaches;
+        assert_eq!((crate::verdicts(&summary.sessions), found(&record)), (vec![Applied; 3], vec![]));
+        let committed = record.positions.iter().filter(|row| row.time_s.is_none());
+        let whole = Some([stepper.lowest, stepper.highest]);
+        assert_eq!(Vec::from_iter(committed.map(|row| row.range)), [whole, whole, None]);
+        if stepper == REGULATOR {
+            record.exposed.clear();
+            assert!(found(&record).iter().any(|one| one.detail.contains("the proof fails for what")));
+        }
+    }
+}
+
 #[test]
 fn a_step_on_a_vote_or_one_too_many_is_caught() {
     let case = feeder(REGULATOR, 0.96, 3);

@@ -139,6 +139,11 @@ impl Enclosure {
         if scope == Scope::Ranges { room - self.spread.reach() } else { room }
     }
 
+    /// Their values, and how far they can be from those while the variable is in this `region`.
+    pub fn discs(&self, region: &Region) -> (Vector, PerPhasor) {
+        (self.value, gains(&self.slope) * region.widest() + self.error + self.spread.reach())
+    }
+
     /// One of these phasors.
     pub fn phasor(&self, index: usize) -> Self {
         self.mapped(&padded::incidence(&Leg { from: index, ..Leg::BALANCED }))

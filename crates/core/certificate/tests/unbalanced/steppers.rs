@@ -1,0 +1,87 @@
+//! The limits and the marks hold wherever regulators and capacitors stand in their ranges.
+
+use crate::frozen_tree::FrozenTree;
+use crate::silent::Silent;
+use crate::{assert_limits_and_cost, feasible_trees, spoil};
+use feederwide_model::{DeviceId, Position, PositionRange, Stepper, StepperKind, TapSide};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+
+impl FrozenTree {
+    /// Gives it steppers where they change nothing, and most of those a range. Returns the ranges.
+    fn add_silent_steppers(&mut self, dice: &mut impl Rng) -> BTreeMap<DeviceId, [Position; 2]> {
+        let case = self.case.clone().with_steppers(dice.random());
+        self.case = case.with_each_bus(|spec| {
+            let Some(own) = spec.phases.as_mut().filter(|own| !own.steppers.is_empty()) else { return };
+            let first = &mut own.steppers[0];
+            if first.kind == StepperKind::Capacitor {
+                first.step *= dice.random_range(1.0..10.0);
+            } else if dice.random_bool(0.2) {
+                let twin = Stepper { id: DeviceId(first.id.0 + 1000), ..*first };
+                own.steppers.push(twin);
+            }
+            if own.tap_side == TapSide::Primary && dice.random() {
+                own.tap_side = TapSide::Secondary;
+            }
+        });
+        let (problem, mut all) = (crate::frozen_tree::problem(&self.case), BTreeMap::new());
+        let most = [1, 1, 4, 16][dice.random_range(0..4)];
+        for (bus, site) in self.sites.iter_mut().enumerate() {
+            let mut wiring = problem.wiring(bus);
+            for (place, one) in wiring.steppers.iter().enumerate() {
+                let [down, up] = [(); 2].map(|()| dice.random_range(0..=most));
+                let ends = [(one.position - down).max(one.lowest), (one.position + up).min(one.highest)];
+                if dice.random_bool(0.6) {
+                    wiring.position_ranges.push(PositionRange { stepper: place, ends });
+                    all.insert(one.id, ends);
+                }
+            }
+            site.wiring = Some(wiring.into());
+        }
+        all
+    }
+}
+
+#[test]
+fn no_position_passes_a_mark() {
+    let counts = feasible_trees().flat_map_iter(|(settled, mut sampler)| {
+        Vec::from_iter((0..3).filter_map(|_| {
+            let (mut tree, dice) =
+                (settled.clone(), &mut ChaCha8Rng::seed_from_u64(sampler.index(0..1 << 30) as u64));
+            let ranges = Some(tree.add_silent_steppers(dice)).filter(|ranges| !ranges.is_empty())?;
+            let share = [0.0, 0.2][dice.random_range(0..2)];
+            let silent = Silent::random(dice, tree.case.network(), &tree.setpoints, share, 0.2);
+            tree.silence(&silent);
+            tree.spreads.iter_mut().for_each(|spread| spread.marks_afterwards = true);
+            spoil(&mut tree, sampler.magnitude(1e-5, 1e-3), &mut sampler);
+            let centre = dice.random_range(0..tree.sites.len());
+            let Ok(certificate) = tree.certify_at(centre) else { return Some([1, 0, 0]) };
+            assert_limits_and_cost(&tree, &certificate);
+            let (marks, mut just_marked) = (tree.marks(centre), 0);
+            for _ in 0..60 {
+                let pick = |(&id, &[low, high]): (_, &[Position; 2])| {
+                    (id, [low, high, dice.random_range(low..=high)][dice.random_range(0..3)])
+                };
+                let positions = BTreeMap::from_iter(ranges.iter().map(pick));
+                let injections = silent.random_outcome(dice, &tree.setpoints);
+                let passed = tree.problem().with_positions(&positions).violations(&injections);
+                for one in passed.into_iter().filter(|one| one.tolerances() > 1) {
+                    let marked = marks.each_ref().map(|marks| marks.get(&(one.bus, one.limit)).copied());
+                    assert!(
+                        marked.iter().all(|&marked| marked >= Some(one.tolerances())),
+                        "{one:?}: {marked:?}"
+                    );
+                    just_marked += usize::from(marked[1] <= Some(one.tolerances() + 1));
+                }
+            }
+            Some([1, 1, just_marked.min(1)])
+        }))
+    });
+    let [tried, proved, just_marked] =
+        counts.reduce(|| [0; 3], |one, other| std::array::from_fn(|at| one[at] + other[at]));
+    println!("{proved} of {tried} proved, and {just_marked} only just marked");
+    // Marks must often be only just enough, or this would not notice one that is too small.
+    assert!(10 * proved >= 7 * tried && just_marked >= 20, "{proved} of {tried}, {just_marked}");
+}
