@@ -1,25 +1,21 @@
-//! While the path to a neighbour may be cut, a link's datagrams also go through the shard's standbys, or else its witnesses.
+//! While the path to a neighbour may be cut or congested, a link's datagrams also go through the shard's standbys, or else its witnesses.
 
 use crate::{Host, Output, Tap};
 use feederwide_controller::addressee;
 use feederwide_failover::Forward;
-use feederwide_model::{BusId, HostId, Instant, Port, Train};
+use feederwide_model::{BusId, HostId, Instant, Train};
 
 impl<T: Tap> Host<T> {
     /// Each standby gets a single copy, so that the leases on the same path are never crowded out.
     pub(crate) fn send_round(
         &mut self,
         place: usize,
-        port: Port,
         host: Option<HostId>,
         datagram: &[u8],
         now: Instant,
         out: &mut Vec<Output>,
     ) {
         let bus = &self.buses[place];
-        if !bus.running.as_ref().is_some_and(|running| running.controller.suspects_path(port, now)) {
-            return;
-        }
         let forward = Forward { host, datagram: datagram.into() };
         for (host, datagram) in self.failover.forward(bus.config.home, forward, now) {
             let train = Train::single(datagram.len());

@@ -71,7 +71,7 @@ impl Partings {
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Output>) -> Instant {
         let mut wake = Instant::NEVER;
         for (&address, (_, notice)) in &mut self.notices {
-            while let Some(Transmission { datagram, copies, gap, host }) = notice.poll(now) {
+            while let Some(Transmission { datagram, copies, gap, host, .. }) = notice.poll(now) {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 out.push(Output::ToBus { address, host, datagram, train });
             }

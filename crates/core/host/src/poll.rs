@@ -118,8 +118,8 @@ impl<T: Tap> Host<T> {
         let from = bus.config.site.bus;
         match action {
             Action::HandOver(port) => self.hand_over(place, port, now),
-            Action::Transmit { port, host, datagram, copies, gap } => {
-                self.transmit(place, port, Transmission { datagram, copies, gap, host }, now, out)
+            Action::Transmit { port, host, datagram, copies, gap, goes_round } => {
+                self.transmit(place, port, Transmission { datagram, copies, gap, host, goes_round }, now, out)
             }
             Action::AwaitTurn(port, by) => {
                 self.queue.await_turn(Address { to: bus.config.site.neighbours[port], from }, by)

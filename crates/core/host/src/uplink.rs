@@ -80,7 +80,7 @@ impl<T: Tap> Host<T> {
         &mut self,
         place: usize,
         port: Port,
-        Transmission { datagram, copies, gap, host }: Transmission,
+        Transmission { datagram, copies, gap, host, goes_round }: Transmission,
         now: Instant,
         out: &mut Vec<Output>,
     ) {
@@ -90,7 +90,9 @@ impl<T: Tap> Host<T> {
         let leaves =
             host.map_or_else(|| !self.is_in_shard(address.to, bus.shard), |host| host != self.number);
         if leaves {
-            self.send_round(place, port, host, &datagram, now, out);
+            if goes_round {
+                self.send_round(place, host, &datagram, now, out);
+            }
             let hosts = if host.is_none() && self.failover.has_standbys() { CANDIDATES } else { 1 };
             self.queue.admit(&mut train, hosts, false, now);
         }

@@ -27,6 +27,8 @@ pub(crate) struct Outbox {
     pub due: Option<Instant>,
     /// A version that the neighbour has yet to reach, and when it was offered.
     awaited: Option<(Version, Instant)>,
+    /// Whether the neighbour has answered since a value was last found to be held up.
+    has_answered: bool,
 }
 
 impl Outbox {
@@ -61,10 +63,16 @@ impl Outbox {
 
     pub fn acknowledge(&mut self, version: Version) {
         if version == self.version {
-            (self.due, self.awaited) = (None, None);
+            (self.due, self.awaited, self.has_answered) = (None, None, true);
         } else if self.awaited.is_some_and(|(awaited, _)| version >= awaited) {
-            self.awaited = Some((self.version, self.offered_at));
+            (self.awaited, self.has_answered) = (Some((self.version, self.offered_at)), true);
         }
+    }
+
+    /// As it is sent: whether it has just turned out to be held up, for want of the answer that is due within this `wait`.
+    pub fn take_held_up(&mut self, wait: Duration, now: Instant) -> bool {
+        let is_overdue = self.tries > 0 || self.unanswered_since().is_some_and(|since| since + wait <= now);
+        is_overdue && std::mem::take(&mut self.has_answered)
     }
 
     pub fn unanswered_since(&self) -> Option<Instant> {

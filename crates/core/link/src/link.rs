@@ -34,6 +34,8 @@ pub struct Transmission {
     pub gap: Duration,
     /// The host to send them to; `None` for every host that may run the neighbour.
     pub host: Option<HostId>,
+    /// Whether the datagram had better go by other ways too: the path may be cut, or urgent news has just been held up on it.
+    pub goes_round: bool,
 }
 
 /// What a datagram brought.
@@ -279,12 +281,12 @@ impl Link {
         }
     }
 
-    /// Whether either end has lately waited in vain for the other. Its datagrams had then better go by other ways too.
+    /// Says whether a whole tree waits for its few values. They get no more copies for that, but are acknowledged and repeated
+    /// as soon as urgent ones.
     #[inline]
-    pub fn is_suspect(&self, now: Instant) -> bool {
-        match &self.end {
-            End::Remote(remote) => remote.is_suspect(now),
-            End::Direct(_) => false,
+    pub fn set_pressed(&mut self, is_pressed: bool) {
+        if let End::Remote(remote) = &mut self.end {
+            remote.is_pressed = is_pressed;
         }
     }
 

@@ -42,6 +42,7 @@ pub(crate) struct Remote {
     address: Address,
     rate: Rate,
     pub least_latency_budget: Duration,
+    pub is_pressed: bool,
     /// If it takes turns with the host's other links.
     pub patience: Option<&'static Patience>,
     turn: Turn,
@@ -74,6 +75,7 @@ impl Remote {
             address,
             rate: Rate(rate_bit_s),
             least_latency_budget: Duration::ZERO,
+            is_pressed: false,
             patience: None,
             turn: Turn::Unasked,
             wake: now,
@@ -310,12 +312,12 @@ impl Remote {
             return None;
         }
         let hello_is_due = self.hello_due().is_some_and(|due| due <= now);
-        let (datagram, copies, host) = if hello_is_due {
+        let (datagram, copies, host, is_held_up) = if hello_is_due {
             let (datagram, host) = self.next_hello(now);
-            (datagram, self.rate.hello_copies(), host)
+            (datagram, self.rate.hello_copies(), host, false)
         } else {
-            let (datagram, copies) = self.next_data(now)?;
-            (datagram, copies, self.pairing.as_ref().map(|pairing| pairing.host))
+            let (datagram, copies, is_held_up) = self.next_data(now)?;
+            (datagram, copies, self.pairing.as_ref().map(|pairing| pairing.host), is_held_up)
         };
         let gap = self.rate.gap(datagram.len());
         let copies = copies.min(if self.patience.is_some() { 2 } else { pacing::most_copies(gap) });
@@ -325,7 +327,8 @@ impl Remote {
         self.counters.sent += u64::from(copies);
         self.counters.sent_bytes += u64::from(copies) * (datagram.len() + HEADER_BYTES) as u64;
         self.schedule();
-        Some(Transmission { datagram, copies, gap, host })
+        let goes_round = is_held_up || self.is_suspect(now);
+        Some(Transmission { datagram, copies, gap, host, goes_round })
     }
 
     fn next_hello(&mut self, now: Instant) -> (Vec<u8>, Option<HostId>) {
@@ -336,7 +339,8 @@ impl Remote {
         (hello.seal(self.address, self.hello_keys().current), host)
     }
 
-    fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16)> {
+    /// Returns it with its copies, and whether its value has just turned out to be held up.
+    fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16, bool)> {
         assert!(self.handshake.is_mutual(), "data goes only to an incarnation that has accepted this one");
         let pairing = self.pairing.as_mut()?;
         let copies = |pairing: &Pairing, value_bytes: usize, latency_budget: Duration| {
@@ -355,12 +359,16 @@ impl Remote {
                 pairing.prodded_at = now;
             }
             let copies = if is_prod { PROD_COPIES } else { copies(pairing, 0, Duration::MAX) };
-            return Some((pairing.compose(self.address, None, copies, is_prod, now), copies));
+            return Some((pairing.compose(self.address, None, copies, is_prod, now), copies, false));
         };
 
         let outbox = &mut self.outboxes[lane];
         assert!(outbox.version > 0, "only a value that was offered is sent");
-        let urgent = outbox.latency_budget.is_zero();
+        // Where delays scatter, a late answer says little, and copies help more. No way leads round a slow modem.
+        let is_prompt = self.patience.is_none() && pairing.delays.jitter() <= ACK_LATENCY_BUDGET;
+        let urgent = outbox.latency_budget.is_zero() || (self.is_pressed && is_prompt);
+        let is_held_up =
+            urgent && is_prompt && outbox.take_held_up(pacing::retry_wait(&pairing.delays, true, 1), now);
         let least_budget = if outbox.tries == 0 { Duration::ZERO } else { ACK_LATENCY_BUDGET };
         let form = usize::from(pairing.wire_version - self.handshake.speaks.oldest);
         let copies = copies(pairing, outbox.forms[form].len(), outbox.latency_budget.max(least_budget));
@@ -368,7 +376,7 @@ impl Remote {
         outbox.due = Some(now + pacing::retry_wait(&pairing.delays, urgent, outbox.tries));
         let waited_ms = (now - outbox.offered_at).as_millis().try_into().unwrap_or(u32::MAX);
         let value = Value { lane, version: outbox.version, waited_ms, bytes: &outbox.forms[form] };
-        Some((pairing.compose(self.address, Some(value), copies, urgent, now), copies))
+        Some((pairing.compose(self.address, Some(value), copies, urgent, now), copies, is_held_up))
     }
 
     pub fn unanswered_since(&self, lane: Lane) -> Option<Instant> {
@@ -379,7 +387,7 @@ impl Remote {
         self.handshake.rival()
     }
 
-    pub fn is_suspect(&self, now: Instant) -> bool {
+    fn is_suspect(&self, now: Instant) -> bool {
         now < self.suspect_until
     }
 

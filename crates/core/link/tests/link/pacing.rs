@@ -100,3 +100,23 @@ fn one_datagram_that_sat_out_a_pause_does_not_make_the_link_look_hopeless() {
     assert!(pair.ends[1].deliveries[0].age >= millis(60_000));
     assert!(pair.ends[1].link.one_way_delay().unwrap().mean_s < 3.0);
 }
+
+/// With all lost for 0.9 s after a value is offered: how often that is sent, and how often by other ways too.
+fn tries_of_a_lost_value(profile: Profile, is_pressed: bool) -> (usize, usize) {
+    let mut pair = Pair::settled(profile);
+    cost_of(&mut pair, NEWS, URGENT);
+    pair.ends[0].sent_round = 0;
+    pair.ends[0].tap.clear();
+    pair.ends[0].channel.set_loss(1.0);
+    pair.ends[0].link.set_pressed(is_pressed);
+    pair.offer(0, 0, NEWS, millis(200));
+    pair.run(millis(900));
+    (pair.ends[0].tap.iter().filter(|datagram| datagram.len() > NEWS.len()).count(), pair.ends[0].sent_round)
+}
+
+#[test]
+fn a_pressed_link_with_steady_delays_repeats_soon_and_once_by_other_ways() {
+    assert!(matches!(tries_of_a_lost_value(Profile::Bursty, true), (4.., 1)));
+    assert_eq!(tries_of_a_lost_value(Profile::Bursty, false), (1, 0));
+    assert_eq!(tries_of_a_lost_value(Profile::Field, true), (1, 0));
+}

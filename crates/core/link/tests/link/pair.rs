@@ -33,6 +33,8 @@ pub struct End {
     pub tap: Vec<Vec<u8>>,
     /// The host that each of those was for.
     pub hosts: Vec<Option<HostId>>,
+    /// How many of them were to go by other ways too.
+    pub sent_round: usize,
 }
 
 pub struct Pair {
@@ -66,6 +68,7 @@ impl Pair {
                 incarnations_seen: 0,
                 tap: Vec::new(),
                 hosts: Vec::new(),
+                sent_round: 0,
             }
         });
         let mut pair =
@@ -138,6 +141,7 @@ impl Pair {
             end.channel.send_each(self.now, Train { payload_bytes, copies, gap }, |at| {
                 self.in_flight.insert((at, 1 - from, end.tap.len()), train.datagram.clone());
             });
+            end.sent_round += usize::from(train.goes_round);
             end.hosts.push(train.host);
             end.tap.push(train.datagram);
         }
