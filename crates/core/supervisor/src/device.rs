@@ -149,7 +149,7 @@ pub(crate) struct DeviceVisits {
     lasts: Option<Duration>,
     mark: Option<Claim>,
     /// Whether that was chosen while no setpoint was in force. A device that restarts may forget its mark, so a former
-    /// holder's can then be the same.
+    /// holder's can then be the same, unless that has another rank.
     is_mark_blind: bool,
     /// Since when it has been found with that mark. Where hosts share marks, a successor may have chosen the same, unless
     /// our write was read back or the lease has been confirmed since.

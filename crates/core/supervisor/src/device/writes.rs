@@ -129,7 +129,10 @@ impl DeviceVisits {
     pub(super) fn write(&mut self, change: Change, right: Right, reading: &Reading, turn: &mut Turn) {
         match change {
             Change::Claim(holder) if self.mark == Some(holder) => {}
-            Change::Claim(holder) => (self.mark, self.is_mark_blind) = (Some(holder), !self.found.is_driven),
+            Change::Claim(holder) => {
+                let may_be_shared = self.is_moved || !has_own_marks(self.timing, self.rank);
+                (self.mark, self.is_mark_blind) = (Some(holder), may_be_shared && !self.found.is_driven)
+            }
             Change::Hold(_, _, mw) => {
                 (self.adjusted, self.restrained.parked_at) =
                     (Adjusted { read: mw, written: mw, ..Adjusted::default() }, None)

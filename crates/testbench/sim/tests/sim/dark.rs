@@ -173,6 +173,19 @@ fn a_site_that_is_dark_from_the_first_start_widens_no_range() {
     assert_eq!([1, 2].map(|session| unexplained_share(&case, &trial, session) < 0.01), [true; 2]);
 }
 
+/// The hosts that it stands by for have never heard it, so it may be holding over. Their marks show that it does not in their devices.
+#[test]
+fn nor_does_it_hold_up_the_next_changeover_of_other_sites() {
+    let case = feeder(2);
+    let fault = script("who = { machine = 5 }; session = 1", "'site_cut_off'");
+    let options = on_machines(MACHINES, &format!("lead_in_s = 60\nfrom_boot = true\n{fault}"));
+    let trial = passed(&case, &Options { links: Profile::Lan, ..options });
+    let told = trial.record.setpoints.iter().filter(|row| row.session == Session(2));
+    let after_s = told.filter_map(|row| row.time_s).fold(0.0, f64::max) - 300.0;
+    let decided_s = trial.summary.sessions[1].decided_s.unwrap();
+    assert!((decided_s..decided_s + 2.0).contains(&after_s), "{after_s} s, decided after {decided_s} s");
+}
+
 /// The client does not count from 1, so its devices may hold anything. The proof needs more room for that than the 1% pays for.
 fn a_dark_site_on_an_unbalanced_tree_is_proved(links: Profile, within_s: f64) {
     let (buses, depth) = (3000, region_depth(3000, 1));
