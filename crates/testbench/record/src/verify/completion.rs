@@ -45,9 +45,15 @@ impl<'a> Completion<'a> {
         Self { history, session, due_s, waits }
     }
 
-    /// When it had taken effect everywhere.
-    pub fn at_s(&self) -> f64 {
-        self.waits.iter().map(|wait| wait.over_s).reduce(f64::max).unwrap_or(NEVER)
+    /// When it had taken effect everywhere. A device that a fault hid until it was too late makes nothing late, as in the served share.
+    pub fn at_s(&self, faults: &Faults) -> f64 {
+        let span_s = faults.since_issue(self.session, DEADLINE.as_secs_f64());
+        let is_hidden = |wait: &Wait| {
+            wait.device
+                .is_some_and(|device| faults.hide(wait.bus, self.history.device(device).0, span_s.clone()))
+        };
+        let counted = self.waits.iter().filter(|wait| wait.over_s <= self.due_s || !is_hidden(wait));
+        counted.map(|wait| wait.over_s).reduce(f64::max).unwrap_or(NEVER)
     }
 
     /// Whether some bus was late, although no fault can have delayed it. A lost device delays only its bus and the adjacent ones.

@@ -134,7 +134,7 @@ impl SessionCheck<'_> {
             [row.import_room_kw, row.export_room_kw] = self.room_kw().unwrap_or_default();
             row.curve_error_pu = self.check_curves();
             let completion = Completion::of(self.history, self.session, start_s);
-            row.seconds = Some(completion.at_s() - start_s).filter(|&seconds| seconds < NEVER);
+            row.seconds = Some(completion.at_s(self.faults) - start_s).filter(|&seconds| seconds < NEVER);
             let floor_s = self.allowances.min_delay_s * self.history.tree.diameter as f64;
             row.floors = row.seconds.filter(|_| floor_s > 0.0).map(|seconds| seconds / floor_s);
             row.late = !row.is_on_time();
