@@ -24,6 +24,8 @@ pub struct DeviceFacts {
     pub outlasts_wait: bool,
     /// Whether it would even if no former host were renewing that, since its timer is long, dead or missing.
     pub has_long_timer: bool,
+    /// Whether it fetches its orders, so that a release waits for its next poll.
+    pub is_polled: bool,
     /// Whether an order hands it back to its owner. That removes its cap, and waits for no session.
     pub is_handed_back: bool,
     /// Whether it has been found to keep no curve that a node has given it for another site, as after a hand-back.
@@ -59,6 +61,7 @@ impl From<DeviceCondition> for DeviceFacts {
             lingering: None,
             outlasts_wait: false,
             has_long_timer: false,
+            is_polled: false,
             is_handed_back: false,
             is_cleared: false,
         }

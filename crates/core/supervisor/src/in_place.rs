@@ -11,8 +11,8 @@ use feederwide_controller::{Sequel, Ticket};
 use feederwide_model::{Instant, Setpoint};
 use std::time::Duration;
 
-/// A round trip on the slowest link and a neighbour's writes take less. One that takes longer has a fault, and must not
-/// hold up the bus's other neighbours.
+/// A neighbour that will take long says so. One that does without a word has died or been cut off, and must not hold up
+/// the bus's other neighbours.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default)]
@@ -21,7 +21,7 @@ pub(crate) struct InPlace {
     devices: Vec<(usize, Setpoint)>,
     stage: Stage,
     /// What the controller has said, and until when they wait for that.
-    sequel: Option<Sequel>,
+    pub sequel: Option<Sequel>,
     until: Option<Instant>,
     lacks_lease: bool,
 }
@@ -80,11 +80,12 @@ impl Supervisor {
             let can_go_on = !must_release && devices[position].can_change_in_place(turn);
             if !can_go_on {
                 devices[position].release_for(next);
+                self.ahead.released.push((position, next));
             }
             can_go_on
         });
         let has_released = own.devices.len() < before;
-        if self.in_place.is_over() || !self.have_met_goals() {
+        if self.in_place.is_over() || !self.have_met_goals_but_for_silence(turn) {
             return has_released;
         }
         let (own, devices) = (&mut self.in_place, &mut self.devices);
@@ -102,7 +103,7 @@ impl Supervisor {
                 return true;
             }
             (Stage::Writing, _) if own.devices.iter().all(|&(at, _)| devices[at].has_changed_in_place()) => {
-                own.devices.clear()
+                self.ahead.given.extend(own.devices.drain(..).map(|(position, _)| position))
             }
             _ => {}
         }

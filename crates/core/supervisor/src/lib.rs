@@ -19,11 +19,13 @@
 //! | `orders` | an operator's caps and hand-backs |
 //! | `device` | the visits to one device |
 //! | `in_place` | a changeover in which devices go straight from one setpoint to the next |
+//! | `ahead` | one in which they do not wait for a silent device of their own bus |
 //! | `stepper` | the visits to one regulator or capacitor |
 //! | `record` | what of all this outlasts a supervisor |
 //! | `status` | what operators, the log and the controller are told |
 
 mod ability;
+mod ahead;
 mod conduct;
 mod delivery;
 mod device;
@@ -90,6 +92,7 @@ pub struct Supervisor {
     open: Option<Ticket>,
     /// The devices that are to meet that without a release.
     in_place: in_place::InPlace,
+    ahead: ahead::Ahead,
     /// Of the devices that the bus no longer has, until they have surely dropped their setpoints, and when it was last polled.
     removed: Option<(Lapse, Instant)>,
     may_be_held_over: bool,
@@ -113,6 +116,7 @@ impl Supervisor {
             steppers: steppers.collect(),
             open: None,
             in_place: Default::default(),
+            ahead: Default::default(),
             removed: None,
             may_be_held_over: false,
         }
@@ -224,13 +228,13 @@ impl Supervisor {
         for (place, stepper) in self.steppers.iter_mut().enumerate() {
             stepper.assign(Some((session, positions[place])));
         }
-        (self.open, self.in_place) = (Some(ticket), Default::default());
+        (self.open, self.in_place, self.ahead) = (Some(ticket), Default::default(), Default::default());
     }
 
     /// Takes an order to release, which the `next` setpoints are to follow. The devices that have one are bridged meanwhile,
     /// and those that no bridge can hold [put it off](Output::PutOff).
     pub fn change_over(&mut self, ticket: Ticket, next: &[Option<Setpoint>], already_released: &[usize]) {
-        self.in_place = Default::default();
+        (self.in_place, self.ahead) = Default::default();
         for (position, device) in self.devices.iter_mut().enumerate() {
             match next.get(position) {
                 _ if already_released.contains(&position) => device.assign(Goal::Release, true),
@@ -238,7 +242,10 @@ impl Supervisor {
                     device.put_off_release();
                     self.in_place.add(position, next)
                 }
-                Some(&Some(next)) => device.release_for(next),
+                Some(&Some(next)) => {
+                    device.release_for(next);
+                    self.ahead.released.push((position, next))
+                }
                 _ => device.assign(Goal::Release, false),
             }
         }
@@ -345,7 +352,7 @@ impl Supervisor {
         let others_due = self.steppers.iter_mut().filter_map(|stepper| stepper.poll(turn)).min();
         let others_due = self.poll_removed(now, terms).into_iter().chain(others_due);
         self.may_be_held_over = self.removed.is_some_and(|(lapse, _)| lapse.may_be_held_over(now, terms));
-        if self.review_in_place(turn) {
+        if self.review_in_place(turn) | self.review_ahead(turn) {
             due = self.poll_devices(turn);
         }
         let are_met = self.in_place.is_over() && self.have_met_goals();
@@ -358,8 +365,17 @@ impl Supervisor {
     }
 
     fn have_met_goals(&self) -> bool {
+        self.have_met_goals_unless(|_| false)
+    }
+
+    /// The same, apart from devices that are only waited out.
+    fn have_met_goals_but_for_silence(&self, turn: &Turn) -> bool {
+        self.have_met_goals_unless(|device| device.is_waited_out(turn))
+    }
+
+    fn have_met_goals_unless(&self, is_excused: impl Fn(&DeviceVisits) -> bool) -> bool {
         self.removed.is_none()
-            && self.devices.iter().all(DeviceVisits::has_met_goal)
+            && self.devices.iter().all(|device| device.has_met_goal() || is_excused(device))
             && self.steppers.iter().all(StepperVisits::has_met_goal)
     }
 

@@ -116,6 +116,7 @@ pub(crate) struct Reporter {
     pub record: DeviceRecord,
     /// The controller is told of a change with the answer to its next probe.
     pub has_long_timer: bool,
+    pub is_polled: bool,
     lingering: Option<Lingering>,
     outlasts_wait: bool,
     is_handed_back: bool,
@@ -134,6 +135,7 @@ impl Reporter {
             told: None,
             record: DeviceRecord::default(),
             has_long_timer: false,
+            is_polled: false,
             lingering: None,
             outlasts_wait: false,
             is_handed_back: false,
@@ -165,6 +167,7 @@ impl Reporter {
             lingering: self.lingering,
             outlasts_wait: self.outlasts_wait,
             has_long_timer: self.has_long_timer,
+            is_polled: self.is_polled,
             is_handed_back: self.is_handed_back,
             is_cleared: self.record.is_handed_back || self.record.keeps_no_other_curve,
         }

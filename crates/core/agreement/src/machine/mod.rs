@@ -72,6 +72,7 @@ pub struct Agreement<P: Payload> {
     is_lingering: bool,
     /// See [`set_stake`](Self::set_stake).
     stake: u16,
+    is_slow_to_release: bool,
     /// See [`set_lacks_disk`](Self::set_lacks_disk).
     lacks_disk: bool,
 
@@ -183,6 +184,7 @@ impl<P: Payload> Agreement<P> {
             is_unseen: false,
             is_lingering: false,
             stake: 0,
+            is_slow_to_release: false,
             lacks_disk: false,
             session: SessionId(0),
             heard_at: Start::at(now),

@@ -130,7 +130,7 @@ impl<P: Payload> Agreement<P> {
             is_side_released: self.is_side_released(port),
             awaits_release: self.can_apply() && peer.released < self.outcomes.committed(),
             is_lingering: self.is_lingering,
-            stake: if peer.released < self.outcomes.committed() { self.stake } else { 0 },
+            stake: if peer.released < self.outcomes.committed() { self.told_stake() } else { 0 },
             stance: Stance::default(),
             blocker: None,
             offered_vote: None,

@@ -4,9 +4,9 @@
 //! ones wait for its revert timer. If that would take too long they are *buffers*, which leave all their devices out and hold
 //! their steppers.
 
-use super::{Devices, Driving};
-use crate::Lingering;
+use super::{Devices, Driving, State};
 use crate::voting::{Dispatch, Plan};
+use crate::{DeviceCondition, Lingering};
 use feederwide_agreement::{Agreement, Stance};
 use feederwide_model::{Device, DeviceKind, DeviceRange, Power, Setpoint};
 
@@ -46,6 +46,13 @@ impl Held {
     }
 }
 
+impl State {
+    /// Whether a release waits for its timer, or for its next poll.
+    fn is_slow_to_release(&self) -> bool {
+        self.lingering.is_some() || (self.is_polled && self.condition != Some(DeviceCondition::OutOfReach))
+    }
+}
+
 impl Devices {
     /// Returns whether the problem has changed. Only a bus that has caught up can tell what its devices may hold.
     pub fn review_lingering(&mut self, agreement: &mut Agreement<Dispatch>) -> bool {
@@ -56,6 +63,7 @@ impl Devices {
             && !self.awaits_orders
             && self.note_orders(agreement.may_hold().as_deref(), agreement.presumably_holds().as_deref());
         agreement.set_lingering(self.is_lingering());
+        agreement.set_slow_to_release(self.states.iter().any(State::is_slow_to_release));
         self.is_buffer = agreement.is_buffer();
         self.steppers.iter_mut().for_each(|stepper| stepper.is_held = self.is_buffer);
         has_other_ranges || (self.stance(), self.awaits_orders) != before
@@ -101,7 +109,7 @@ impl Devices {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{DeviceCondition, DeviceFacts};
+    use crate::DeviceFacts;
     use feederwide_model::{BusId, DeviceId, Forecast, Site};
 
     #[test]

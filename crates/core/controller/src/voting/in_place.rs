@@ -5,12 +5,7 @@ use super::report::committed;
 use crate::{Action, EventKind, Ticket};
 use feederwide_agreement::{Receipt, Sequel};
 use feederwide_model::Instant;
-use feederwide_model::timings::DEADLINE;
-use std::time::Duration;
-
-/// A change in place holds the neighbours up by a round trip and a write, which for a client is a poll. Their own changes
-/// take two polls more. From this age on, a session cannot spare that.
-const LATEST: Duration = DEADLINE.saturating_sub(Duration::from_secs(17));
+use feederwide_model::timings::{DEADLINE, LEAST_COMMIT_LEAD};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PutOff {
@@ -35,11 +30,12 @@ impl Voting {
 
     pub(super) fn review_put_off(&mut self, now: Instant, out: &mut Vec<Action>) {
         let Some(PutOff { ticket, receipt, told }) = self.put_off else { return };
-        let is_late = told.is_none() && self.agreement.time_at_age(LATEST).is_some_and(|at| at <= now);
+        // The centre's lead time allows for no wait.
+        let is_late = self.agreement.time_at_age(DEADLINE - LEAST_COMMIT_LEAD).is_some_and(|at| at <= now);
         let sequel = match (self.agreement.sequel(receipt), told) {
             (Some(Sequel::Release), None | Some(Sequel::InPlace(_) | Sequel::GoFirst)) => Sequel::Release,
-            _ if is_late => Sequel::GoFirst,
             (Some(sequel), None) => sequel,
+            (None, None) if is_late => Sequel::GoFirst,
             _ => return,
         };
         self.put_off = Some(PutOff { ticket, receipt, told: Some(sequel) });

@@ -163,6 +163,7 @@ impl DeviceVisits {
             reading_time: reading.reading_time,
             ..Found::default()
         };
+        self.reporter.is_polled = reading.is_polled;
         self.note_compliance(reading);
         let is_only_parked = self.is_parked(reading) && !reading.may_follow_session;
         self.found.is_driven =

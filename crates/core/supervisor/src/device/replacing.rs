@@ -56,6 +56,14 @@ impl DeviceVisits {
             && self.blocked_since.is_none_or(|since| now < since + LONGEST_BLOCK)
     }
 
+    /// Whether only its timer will end its old setpoint, and nothing can put that in force again. A client could fetch it.
+    pub fn is_waited_out(&self, turn: &Turn) -> bool {
+        self.is_failing
+            && self.goal() == Goal::Release
+            && !self.found.is_polled
+            && self.lapse.is_settled(turn.now, turn.terms)
+    }
+
     /// Whether the driver is giving it a value.
     pub fn is_taking_value(&self) -> bool {
         matches!(self.stage, Stage::Asking { change: Some(Change::Hold(..) | Change::Adjust(_)), .. })

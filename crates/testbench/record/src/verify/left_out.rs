@@ -1,6 +1,6 @@
 //! The devices that sessions left out. The proof took each to be at its fallback, so it really must have been.
 
-use super::timeline::SessionHistory;
+use super::timeline::{Order, SessionHistory};
 use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S};
 use crate::Kind;
 use feederwide_model::Session;
@@ -189,14 +189,32 @@ fn check_session(
     if let Some(order) = own.orders.iter().find(|order| own.left_out.contains(&order.device)) {
         return breach(Promise::Converged, order.device, "was left out, yet has a setpoint");
     }
-    let applied_s = history.first_where(session, |event| event.kind == Kind::Apply);
-    for &device in &own.left_out {
+    // The other devices of its own bus may change in place before it.
+    let [applied_s, finished_s] = [true, false].map(|counts_in_place| {
+        history.first_where(session, |event| {
+            event.kind == Kind::Apply && (counts_in_place || !event.is_in_place)
+        })
+    });
+    let due_s = |device| {
         let (_, bus) = history.device(device);
-        let due_s = history.neighbours(bus).map(|other| applied_s[other]).fold(applied_s[bus], f64::min);
-        let by_s = due_s + allowances.clock_error_s + ROUNDING_S;
-        let last = changes[&device].iter().rfind(|&&(time_s, _)| time_s <= by_s);
+        history.neighbours(bus).map(|other| applied_s[other]).fold(finished_s[bus], f64::min)
+    };
+    let error_s = allowances.clock_error_s + ROUNDING_S;
+    for &device in &own.left_out {
+        let due_s = due_s(device);
+        let last = changes[&device].iter().rfind(|&&(time_s, _)| time_s <= due_s + error_s);
         if due_s.is_finite() && last.is_some_and(|&(_, is_setpoint)| is_setpoint) {
             let what = format!("was left out, yet still held an older setpoint at {due_s:.3} s");
+            return breach(Promise::Adjacent, device, &what);
+        }
+    }
+    // A device that is lost after the vote shows only by its falling back how long it held the former session.
+    for &(time_s, device) in &history.fallbacks {
+        let is_told =
+            |order: &Order| order.device == device && order.time_s.is_some_and(|told_s| told_s <= time_s);
+        let mut since = history.sessions.range(session..).flat_map(|(_, later)| &later.orders);
+        if due_s(device) + error_s < time_s && !since.any(is_told) {
+            let what = format!("still held an older setpoint at {:.3} s", due_s(device));
             return breach(Promise::Adjacent, device, &what);
         }
     }

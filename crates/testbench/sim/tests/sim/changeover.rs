@@ -89,6 +89,30 @@ fn so_does_one_that_waits_for_a_neighbours_lost_device() {
     }
 }
 
+/// Bus 2 has an inverter, a battery and the device that is lost. Both adjacent buses have an inverter.
+#[test]
+fn a_lost_device_holds_up_the_adjacent_buses_but_no_device_of_its_own() {
+    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,0.03,0.02,1,0.95,1.05
+                 2,1,0.03,0.02,1,0.95,1.05\n3,2,0.03,0.02,1,0.95,1.05";
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
+                   0,1,solar,10,,-15,1000,20\n1,2,solar,10,,-15,1000,20\n2,2,battery,10,,10,9000,900
+                   3,2,solar,10,,-15,1000,20\n4,3,solar,10,,-15,1000,20";
+    let forecast = "3,,50,20,,\n1,0,8,,0,8\n2,1,8,,0,8\n2,2,0,,-5,5\n2,3,8,,0,8\n3,4,8,,0,8";
+    let case = small_case(Some(buses), devices, forecast);
+    let lost = script("who = { devices = [3] }; session = 2", "'unreachable'");
+    for options in both_drivers(Options { links: Profile::Lan, ..with_script(&lost) }) {
+        let steps = modes_in_session_2(&case, &options);
+        let told_s = |device: usize| {
+            let is_told = |modes: &Vec<Mode>| matches!(modes[device], Mode::Setpoint(Session(2), _));
+            STEP_S * steps.iter().position(is_told).unwrap() as f64
+        };
+        let told_s = [0, 1, 2, 4].map(told_s);
+        assert_eq!(told_s.map(|time_s| time_s < 8.0), [false, true, true, false], "{told_s:?}");
+        assert!(steps.iter().all(|modes| matches!(modes[2], Mode::Setpoint(..))), "the battery has dropped");
+        passed(&case, &options);
+    }
+}
+
 /// The cut falls at each moment of a changeover in turn.
 #[test]
 fn a_changeover_that_a_cut_holds_up_ends_at_the_fallback() {
@@ -144,11 +168,9 @@ fn of_adjacent_batteries_the_larger_is_never_without_a_setpoint() {
     assert_eq!(are_held_throughout([10, 30, 20]), [[false, true, false]; 2]);
 }
 
-/// A bus waits up to 5 s to change in place before it cancels its client's control, and its neighbours wait for the poll after
-/// that. The 3 s are what one poll took in release 0.4.0 to be confirmed.
+/// The 3 s are what one poll took in release 0.4.0 to be confirmed.
 #[test]
-#[should_panic(expected = "over one poll")]
-fn known_issue_clients_that_wait_to_change_in_place_hold_their_neighbours_up() {
+fn no_bus_waits_for_a_client_s_poll_to_change_in_place() {
     const POLL_S: f64 = 10.0;
     let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,0.03,0.02,1,0.95,1.05
                  2,1,0.03,0.02,1,0.95,1.05\n3,2,0.03,0.02,1,0.95,1.05";
