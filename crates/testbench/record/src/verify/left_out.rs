@@ -208,12 +208,16 @@ fn check_session(
             return breach(Promise::Adjacent, device, &what);
         }
     }
-    // A device that is lost after the vote shows only by its falling back how long it held the former session.
+    // A device that is lost before the commit shows by its falling back how long it held the former session. Any other may have had a bridge.
+    let decisions = own.events.iter().filter(|event| matches!(event.kind, Kind::Decide | Kind::Release));
+    let decided_s = decisions.map(|event| event.time_s).fold(NEVER, f64::min);
     for &(time_s, device) in &history.fallbacks {
+        let (id, bus) = history.device(device);
+        let was_lost = || [decided_s - error_s, time_s].iter().all(|&at_s| faults.hide(bus, id, at_s..at_s));
         let is_told =
             |order: &Order| order.device == device && order.time_s.is_some_and(|told_s| told_s <= time_s);
         let mut since = history.sessions.range(session..).flat_map(|(_, later)| &later.orders);
-        if due_s(device) + error_s < time_s && !since.any(is_told) {
+        if due_s(device) + error_s < time_s && was_lost() && !since.any(is_told) {
             let what = format!("still held an older setpoint at {:.3} s", due_s(device));
             return breach(Promise::Adjacent, device, &what);
         }

@@ -44,6 +44,30 @@ fn it_must_have_fallen_back_before_its_bus_applies() {
     assert_found(with_faults(), "still held an older setpoint", |record| record.fallbacks.clear());
 }
 
+/// Session 2 is decided at 302 s and applied at 312 s. It counts on a device that is hidden from 301 to 400 s.
+#[test]
+fn one_that_is_lost_after_its_vote_must_have_too_and_makes_nothing_late() {
+    let script = Script::new();
+    let (bus, device) = script.case.network().devices()[0];
+    let verdict = |time_s| {
+        let mut fault = with_fault(Hit::Device, script.case.sites()[bus].bus, 301.0);
+        let outages = fault.fault_times.iter_mut().flat_map(|times| times.by_bus.values_mut().flatten());
+        outages.for_each(|outage| outage.until_s = Some(400.0));
+        script.verdict(fault, |record| {
+            let told = record
+                .setpoints
+                .iter_mut()
+                .filter(|row| (row.device, row.session) == (device.id, Session(2)));
+            told.for_each(|row| row.time_s = Some(401.0));
+            record.fallbacks.push(FallbackRow { time_s, device: device.id });
+        })
+    };
+    assert_eq!((verdict(311.0).breaches, verdict(311.0).sessions[1].seconds), (vec![], Some(12.0)));
+    assert!(
+        verdict(340.0).breaches.iter().any(|breach| breach.detail.contains("still held an older setpoint"))
+    );
+}
+
 #[test]
 fn it_must_get_no_setpoint() {
     assert_found(with_faults(), "yet has a setpoint", |record| {
