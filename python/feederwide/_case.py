@@ -18,7 +18,7 @@ from ._progress import long_work
 from ._record import Links, Record, RecordFolder
 
 REQUIRED_TABLES = ["buses", "devices", "sessions", "forecast"]
-OPTIONAL_TABLES = ["provisional", "coordinates", "switches", "limits", "steppers", "outlook", "storage"]
+OPTIONAL_TABLES = ["provisional", "coordinates", "switches", "limits", "steppers", "outlook", "storage", "planning"]
 CURVES_NOTE = "inverters follow volt-var curves"
 
 
@@ -69,6 +69,8 @@ class Case:
     """The loads, the sun and the price that are expected in each hour. With it, batteries and cars plan ahead (docs/study/lookahead.md)."""
     storage: pd.DataFrame | None = None
     """Each battery's `round_trip`, and each car's `need_kwh` and `due_hour`."""
+    planning: pd.DataFrame | None = None
+    """Rows like those of `forecast`, which a deep unbalanced tree solves before its first session."""
     _last_checked: tuple[bytes, _native.CheckedCase] | None = field(default=None, init=False)
 
     def __post_init__(self) -> None:

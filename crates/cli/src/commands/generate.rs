@@ -7,8 +7,8 @@ use feederwide_family::{Member, Quirk};
 use feederwide_faults::{AreaOutage, Layout, Script};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{
-    REGION_BUSES, REGION_TREES, Recipe, Shape, generate, generate_region, generate_trees, region_depth,
-    with_capacities,
+    REGION_BUSES, REGION_TREES, Recipe, Shape, generate, generate_planned, generate_region, generate_trees,
+    region_depth, with_capacities,
 };
 use feederwide_model::KW_PER_MW;
 use feederwide_node::DEFAULT_PORT;
@@ -120,6 +120,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let case = match &args.with[..] {
         [] if region => generate_region(&recipe, trees),
         [] if trees != 1 => generate_trees(&recipe, trees),
+        [] if args.unbalanced => generate_planned(&recipe),
         [] => generate(&recipe),
         quirks => Member { recipe, quirks: quirks.iter().copied().collect() }.build(),
     };

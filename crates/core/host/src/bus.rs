@@ -212,6 +212,7 @@ impl Bus {
         let since = self.since.unwrap_or(now.instant);
         let mut controller =
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, since));
+        controller.set_planning_rows(self.config.planning.clone());
         controller.refuse_below(&self.followed);
         self.inherited.take().into_iter().for_each(|session| controller.inherit(session));
         if std::mem::take(&mut self.has_new_site) {

@@ -7,8 +7,9 @@ use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{Address, ClockId, InnerLinks, LinkKeys, Method, WireVersions};
 use feederwide_failover::{Failover, Group};
-use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Policy, Site, UnixTime};
+use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, PlanningRows, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// All that a host is told when it is provisioned.
 #[derive(Clone, Debug)]
@@ -69,6 +70,8 @@ pub struct BusConfig {
     pub earlier_timing: DeviceTiming,
     /// The serial numbers that the settings name for its devices.
     pub serials: BTreeMap<DeviceId, String>,
+    /// What it solves before its first forecast. A running controller keeps those that it has begun with.
+    pub planning: Option<Arc<PlanningRows>>,
 }
 
 impl BusConfig {

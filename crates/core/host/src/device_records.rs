@@ -237,6 +237,7 @@ mod tests {
             moved_in: BTreeMap::new(),
             earlier_timing: DeviceTiming::NONE,
             serials: BTreeMap::new(),
+            planning: None,
         };
         change(&mut config);
         let wall = UnixTime::from_micros(age.as_micros() as i64);

@@ -112,6 +112,8 @@ pub struct Division<'a> {
     replaced: BTreeSet<DeviceId>,
     /// By bus index, for unbalanced buses: the first session with a load there, and its connection.
     first_loads: OnceLock<BTreeMap<usize, (Session, Connection)>>,
+    /// By bus index.
+    planning: OnceLock<BTreeMap<usize, feederwide_model::PlanningRows>>,
     occasion: Occasion,
 }
 
@@ -142,6 +144,7 @@ impl<'a> Division<'a> {
             past: Past::default(),
             replaced: BTreeSet::new(),
             first_loads: OnceLock::new(),
+            planning: OnceLock::new(),
             occasion: Occasion::real(),
         })
     }

@@ -233,6 +233,7 @@ impl Division<'_> {
         let own = buses.iter().map(|&bus| sites[bus].clone());
         let shrunk_at = buses.iter().filter_map(|&bus| shrunk_at.get_key_value(&sites[bus].bus));
         let shrunk_at = shrunk_at.map(|(&bus, &at)| (bus, at)).collect();
+        let planning = self.planning.get_or_init(|| self.case.planning_rows());
         Part {
             fleet,
             revision: 0,
@@ -254,6 +255,9 @@ impl Division<'_> {
             moved_in: BTreeMap::new(),
             earlier_timers: BTreeMap::new(),
             batteries: self.batteries_at(buses),
+            planning: (buses.iter())
+                .filter_map(|&bus| Some((sites[bus].bus, planning.get(&bus)?.clone())))
+                .collect(),
             handed_back_at: BTreeMap::new(),
             released: BTreeSet::new(),
             inherited_untimed: BTreeSet::new(),

@@ -9,7 +9,7 @@
 //! - The sun is known only bus by bus. The buses [sample](sun) it for [`SAMPLING_TIME`], and then each may switch.
 //! - Where the next session has a provisional forecast, the scenarios are made from that, and it is one of them.
 //! - Before a tree's first forecast, the scenarios have sun and nothing else.
-//! - An unbalanced tree solves only its empty network, and only then. Every bus thus knows its way to the source from the first hop.
+//! - An unbalanced tree solves only its [planning rows](PlanningRows), or else its empty network, and only then.
 //!
 //! A scenario is only ever a place to start. It has a lane of its own, is never voted on, and is not saved. After a
 //! restart it is made afresh from the bus's real iterate, once that has caught up, so it holds no reset values.
@@ -23,9 +23,10 @@ pub(crate) use sun::SunSample;
 use crate::pace::Pace;
 use batch::Batch;
 use feederwide_link::{Lane, Link};
-use feederwide_model::{Forecast, Instant, Port, Session, Site};
-use feederwide_solver::{Message, Solver, empty_forecast};
-use scenario::{EMPTY, SCENARIOS, Scenario, usual_price};
+use feederwide_model::{Forecast, Instant, PlanningRows, Port, Session, Site};
+use feederwide_solver::{Message, Solver};
+use scenario::{EMPTY, SCENARIOS, Scenario, first_base, usual_price};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The lane that carries the scenarios' messages.
@@ -57,6 +58,8 @@ const OVERLAP: Duration = Duration::from_secs(2);
 pub(crate) struct Scenarios {
     /// The forecast that the iterates were made from, once there are any.
     base: Option<Forecast>,
+    /// What the base is made of before the first forecast.
+    pub planning: Option<Arc<PlanningRows>>,
     /// The provisional forecast that went into that, if one did.
     provisional: Option<Forecast>,
     /// Empty, or one for each of [`SCENARIOS`].
@@ -103,6 +106,7 @@ impl Scenarios {
     pub fn new(now: Instant) -> Self {
         Self {
             base: None,
+            planning: None,
             provisional: None,
             iterates: Vec::new(),
             peers: Vec::new(),
@@ -146,7 +150,7 @@ impl Scenarios {
         solver: &Solver,
         now: Instant,
     ) {
-        let present = present.unwrap_or_else(|| empty_forecast(site));
+        let present = present.unwrap_or_else(|| first_base(site, self.planning.as_deref()));
         let base = match provisional {
             Some(rows) => Forecast { load: rows.load, ranges: rows.ranges.clone(), ..present.clone() },
             None => present.clone(),

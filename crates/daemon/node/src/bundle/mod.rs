@@ -287,6 +287,7 @@ impl Bundle {
                     .filter_map(|device| Some((device.id, *self.part.moved_in.get(&device.id)?)))
                     .collect(),
                 earlier_timing: self.part.earlier_timers.get(&site.bus).copied().unwrap_or_default().timing(),
+                planning: self.part.planning.get(&site.bus).cloned().map(Into::into),
                 serials: site.devices.iter().filter_map(serial).collect(),
             })
         };

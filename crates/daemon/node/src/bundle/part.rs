@@ -3,7 +3,7 @@
 use super::{BundleError, DevicesConfig, FailoverPlan, SITES_FILE, SunSpecMeter, Timers, earlier, files};
 use anyhow::{Result, anyhow, ensure};
 use feederwide_failover::Seating;
-use feederwide_model::{BusId, Device, DeviceId, HostId, Site, UnixTime};
+use feederwide_model::{BusId, Device, DeviceId, HostId, PlanningRows, Site, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -61,6 +61,9 @@ pub struct Part {
     /// Those of its batteries that have a capacity, and so need a reading with each forecast.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub batteries: BTreeSet<DeviceId>,
+    /// What its buses solve before their first forecast.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub planning: BTreeMap<BusId, PlanningRows>,
     /// For each device without a revert timer that a change has taken from it, when that found it handed back or released.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub handed_back_at: BTreeMap<DeviceId, UnixTime>,

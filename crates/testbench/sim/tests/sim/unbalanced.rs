@@ -70,6 +70,23 @@ fn the_first_session_of_a_deep_tree_is_applied() {
     assert_eq!(endings(&generate(&recipe).unwrap().unbalanced(1), &Options::default()), [Verdict::Applied]);
 }
 
+/// The rows reach the buses through their bundles. The check judges the commit by the real forecast.
+#[test]
+fn planning_rows_shorten_the_first_session_of_a_deep_tree() {
+    let recipe = Recipe { buses: 1500, depth: 300, start_hour: 18.25, sessions: 1, ..Recipe::default() };
+    let planned = feederwide_grid::generate::generate_region(&recipe, 1).unwrap();
+    let (network, sessions) = planned.clone().into_parts();
+    let script = feederwide_faults::Script { lead_in_s: Some(120.0), ..Default::default() };
+    let options = Options {
+        faults: feederwide_sim::Faults::Scripted(script),
+        period: Duration::from_secs(62),
+        ..Options::default()
+    };
+    let [bare, planned] = [Case::new(network, sessions), planned]
+        .map(|case| checked(&case, &options).remove(0).decided_s.unwrap_or(f64::INFINITY));
+    assert!(planned < 0.9 * bare, "{planned} s with them, and {bare} s without");
+}
+
 #[test]
 fn a_session_that_needs_soft_legs_is_proved() {
     let recipe = Recipe {

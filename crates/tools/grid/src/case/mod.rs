@@ -11,6 +11,7 @@ mod outlook;
 mod own_power;
 mod part;
 mod phases;
+mod planning_rows;
 mod provisional;
 mod reactances;
 mod read;
@@ -112,6 +113,8 @@ pub struct Case {
     storage: BTreeMap<DeviceId, storage::Listed>,
     /// Empty, or the means of each hour of a day.
     outlook: Vec<Conditions>,
+    /// What is expected at the hour when the fleet starts.
+    planning: Option<Conditions>,
     provisional: BTreeMap<Session, Provisional>,
     coordinates: Coordinates,
     switches: Vec<Switch>,

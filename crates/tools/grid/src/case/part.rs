@@ -35,6 +35,7 @@ impl Case {
             provisional: provisional.collect(),
             storage: self.storage.clone(),
             outlook: self.outlook.iter().map(part).collect(),
+            planning: self.planning.as_ref().map(part),
             coordinates: self.coordinates.clone(),
             differs_in: self.differs_in.clone(),
             rules: self.rules.clone(),

@@ -2,6 +2,7 @@
 
 use super::outlook::OUTLOOK;
 use super::phases::{read_connection, read_spec};
+use super::planning_rows::PLANNING;
 use super::switches::{SWITCHES, read_switches, unsupplied};
 use super::{
     BUSES, CONNECTION, COSTS, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
@@ -76,6 +77,7 @@ impl Case {
         let case = Self {
             charges: placed.collect(),
             storage: case.read_storage(folder)?,
+            planning: case.read_planning(&folder.join(PLANNING))?,
             differs_in: super::differences::read(folder)?,
             rules: super::fairness::read(folder)?,
             made_up_ratings: super::reactances::read_made_up(&folder.join(BUSES.0))?,
@@ -372,7 +374,7 @@ fn lacks_row(path: &Path, session: Session) -> impl Fn(DeviceId) -> InputError {
     move |device| InputError::in_file(path, format!("device `{device}` has no row for session {session}"))
 }
 
-fn open_forecast(path: &Path) -> Result<Table<19>, InputError> {
+pub(super) fn open_forecast(path: &Path) -> Result<Table<19>, InputError> {
     let table = open(
         path,
         &FORECAST.1,

@@ -68,6 +68,7 @@ impl Case {
         let provisional = self.provisional.values_mut().map(|provisional| &mut provisional.conditions);
         let mut sessions: Vec<_> = self.conditions.iter_mut().chain(provisional).collect();
         for (bus, spec) in specs.iter().flat_map(|spec| &spec.phases).enumerate() {
+            spread_load(&mut Vec::from_iter(&mut self.planning), bus, &spec.phases, &mut sampler.clone());
             spread_load(&mut sessions, bus, &spec.phases, &mut sampler);
             if spec.angles_deg.is_empty() && places[bus].may_regulate && sampler.chance(SWITCHED_SHARE) {
                 draw_positions(&mut sessions, bus, &spec.phases, &mut sampler);
@@ -133,7 +134,7 @@ impl Case {
     /// The same unbalanced case, in which most loads depend on their voltages. Each keeps its exponents in every session.
     pub fn with_voltage_dependent_loads(mut self, seed: u64) -> Self {
         let provisional = self.provisional.values_mut().map(|provisional| &mut provisional.conditions);
-        for conditions in self.conditions.iter_mut().chain(provisional) {
+        for conditions in self.conditions.iter_mut().chain(provisional).chain(&mut self.planning) {
             for (&bus, parts) in &mut conditions.phase_loads {
                 let mut sampler = Sampler::new(seed, 1 + bus as u64);
                 for part in parts {

@@ -1,6 +1,7 @@
 //! Writing a case.
 
 use super::outlook::OUTLOOK;
+use super::planning_rows::PLANNING;
 use super::storage::STORAGE;
 use super::{
     BUSES, CONNECTION, COSTS, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
@@ -15,7 +16,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 /// All the files that a case can have.
-const FILES: [&str; 11] = [
+const FILES: [&str; 12] = [
     BUSES.0,
     DEVICES.0,
     SESSIONS.0,
@@ -27,6 +28,7 @@ const FILES: [&str; 11] = [
     SWITCHES.0,
     STORAGE.0,
     OUTLOOK,
+    PLANNING,
 ];
 
 /// The cells of one row. Those beyond the file's columns are left out, and those that it lacks are empty.
@@ -86,6 +88,7 @@ impl Case {
         self.write_switches(folder)?;
         self.write_storage(folder)?;
         self.write_outlook(folder)?;
+        self.write_planning(folder)?;
         let prices = self.sessions().zip(&self.conditions);
         write_file(
             folder,

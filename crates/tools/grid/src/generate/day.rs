@@ -42,6 +42,20 @@ impl<'a> Day<'a> {
         CLEAR_SKY_SHARE * clear_sky(hour_of(slot)) * self.through_cloud(bus, slot)
     }
 
+    /// What an operator could expect of an hour on any day: the standard profile of the loads, the usual cloud everywhere,
+    /// and batteries that are half full. It has no prices, and takes nothing from the seed.
+    pub fn typical(&self, hour: f64) -> Conditions {
+        let (hour, usual_sun) = (hour.round(), 0.8);
+        let share = demand(hour);
+        let ranges = self.network.devices().iter().map(|(_, device)| match device.kind {
+            DeviceKind::Solar => solar(device, clear_sky(hour) * usual_sun),
+            DeviceKind::Battery => battery(device, 0.5),
+            DeviceKind::Flex => flex(device, share),
+        });
+        let loads = self.peaks.iter().map(|peak| Power { p: peak.p * share, q: peak.q * share });
+        Conditions { loads: loads.collect(), ranges: ranges.collect(), ..Conditions::default() }
+    }
+
     fn slot(&self, slot: u64, loss_price: f64) -> Conditions {
         let mut sampler = Sampler::new(self.seed, 2 + slot);
         let hour = hour_of(slot);

@@ -88,6 +88,15 @@ impl Recipe {
 
 /// Follows a recipe.
 pub fn generate(recipe: &Recipe) -> Result<Case, RecipeError> {
+    Ok(generate_both(recipe)?.0)
+}
+
+/// The same with planning rows, for a case that is to be made [unbalanced](Case::unbalanced).
+pub fn generate_planned(recipe: &Recipe) -> Result<Case, RecipeError> {
+    generate_both(recipe).map(|(case, typical)| case.with_planning(typical))
+}
+
+fn generate_both(recipe: &Recipe) -> Result<(Case, Conditions), RecipeError> {
     recipe.check()?;
     let mut sampler = Sampler::new(recipe.seed, 0);
     let parents = shape::grow(recipe.shape, recipe.buses, recipe.depth, &mut sampler)?;
@@ -103,7 +112,8 @@ pub fn generate(recipe: &Recipe) -> Result<Case, RecipeError> {
     let peaks: Vec<_> = network.sites().iter().map(|site| customers.peaks[site.bus.0 as usize]).collect();
     let day = Day::new(&network, &peaks, recipe.seed);
     let conditions = day.sessions(recipe.start_hour, recipe.sessions, recipe.loss_price);
-    Ok(Case::new(network, conditions))
+    let typical = day.typical(recipe.start_hour);
+    Ok((Case::new(network, conditions), typical))
 }
 
 /// A case of this many `trees`, which share the recipe's buses equally. Each follows the rest of it with a seed of its own.

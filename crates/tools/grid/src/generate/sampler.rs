@@ -6,6 +6,7 @@ use rand_distr::StandardNormal;
 use std::ops::Range;
 
 /// A seeded source of random numbers, the same on every machine.
+#[derive(Clone)]
 pub struct Sampler(ChaCha8Rng);
 
 impl Sampler {

@@ -141,6 +141,7 @@ struct Files {
     forecast: Sheet,
     provisional: Sheet,
     outlook: Sheet,
+    planning: Sheet,
     storage: Sheet,
     /// How many of the last rows of `devices` the change has added.
     new_devices: usize,
@@ -158,6 +159,7 @@ impl Files {
             forecast: Sheet::read(folder, FORECAST.0)?,
             provisional: Sheet::read(folder, PROVISIONAL)?,
             outlook: Sheet::read(folder, super::outlook::OUTLOOK)?,
+            planning: Sheet::read(folder, super::planning_rows::PLANNING)?,
             storage: Sheet::read(folder, super::storage::STORAGE.0)?,
             new_devices: 0,
         })
@@ -174,12 +176,25 @@ impl Files {
             forecast,
             provisional,
             outlook,
+            planning,
             storage,
             new_devices: _,
         } = self;
-        [buses, devices, limits, steppers, switches, sessions, forecast, provisional, outlook, storage]
-            .iter()
-            .try_for_each(|sheet| sheet.write(folder))
+        [
+            buses,
+            devices,
+            limits,
+            steppers,
+            switches,
+            sessions,
+            forecast,
+            provisional,
+            outlook,
+            planning,
+            storage,
+        ]
+        .iter()
+        .try_for_each(|sheet| sheet.write(folder))
     }
 
     /// Reads a copy, and tells of an old row's error as one in `folder`. If it `wants_whole`, also the network with the buses without supply.

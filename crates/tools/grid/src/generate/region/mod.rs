@@ -37,12 +37,13 @@ pub fn generate_region(recipe: &Recipe, trees: usize) -> Result<Case, RecipeErro
     let peaks = Vec::from_iter(loads.iter().map(|part| part.load));
     let day = Day::new(&network, &peaks, recipe.seed);
     let mut sessions = day.sessions(recipe.start_hour, recipe.sessions, recipe.loss_price);
-    for session in &mut sessions {
+    let mut typical = day.typical(recipe.start_hour);
+    for session in sessions.iter_mut().chain([&mut typical]) {
         for (bus, &part) in loads.iter().enumerate().filter(|(_, part)| part.load != Power::default()) {
             session.add_phase_load(bus, PhaseLoad { load: session.loads[bus], ..part });
         }
     }
-    Ok(Case::new(network, sessions))
+    Ok(Case::new(network, sessions).with_planning(typical))
 }
 
 /// The depth that suits the largest tree of such a region: 300 for 40,000 buses, and 68 for 1,000.
