@@ -24,6 +24,9 @@ pub(crate) struct CutOff {
 
 impl Seat {
     pub fn relay_copies(&mut self, peers: &mut [Peer], now: Instant) {
+        if self.cut_off.is_empty() {
+            return;
+        }
         self.cut_off.retain(|_, cut| now < cut.claimed_at + CUT_LASTS);
         let home = self.home();
         for peer in peers.iter_mut().filter(|peer| peer.takes_copies(now)) {

@@ -1,29 +1,28 @@
 //! The state machine of one host: its part in every group, and its traffic with every other member.
 
 use crate::deposit::Pieces;
+use crate::group::SIZE;
 use crate::handover::{Condition, Fitness};
 use crate::lease::{LeaseTiming, Member, Process, RefillNews};
 use crate::pace::Pace;
 use crate::peer::{Arrival, Peer};
-use crate::quiet;
 use crate::remark::Remark;
 use crate::replication::Fragment;
+use crate::rhythm::{self, Rhythm};
 use crate::seat::{Notes, Seat};
 use crate::timers::is_longer;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Forward, HostState, LeaseNews, Message, Moment};
 use crate::{Copied, CopyRoom, Group, Lease, RecordKey, Refill, Unclaimed};
 use feederwide_link::{Key, LinkKeys, Origin, WireVersions};
-use feederwide_model::timings::HOLDOVER;
+use feederwide_model::timings::{HOLDOVER, HOST_HEARTBEAT, LEASE};
 use feederwide_model::{DeviceTiming, Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// While a claim waits for its majority it is repeated this often, since the first copy to arrive is what counts.
+/// While a claim waits for its majority it is repeated this often, since the first copy to arrive is what counts. A larger
+/// group than of seven gets no more datagrams in all.
 const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
-
-/// By this time after its boot, a process has heard from all that started with it, and no longer from its predecessor.
-const STARTING: Duration = LeaseTiming::STANDARD.grant.saturating_mul(2);
 
 /// A process that is this late for its own timer was not running, or its clock has jumped.
 const STALL: Duration = Duration::from_millis(100);
@@ -102,10 +101,14 @@ pub struct Failover {
     /// The wall clock then, in milliseconds.
     boot_epoch: Epoch,
     wake: Instant,
-    /// It is not [quiet] before this.
-    busy_until: Instant,
-    /// Whether it was at the last poll, and has had nothing but bare beats since.
-    is_resting: bool,
+    pub(crate) busy_until: Instant,
+    pub(crate) rest_until: Instant,
+    /// It asks for long leases until then, even if it cannot rest.
+    long_until: Instant,
+    /// As of the last poll.
+    pub(crate) rhythm: Rhythm,
+    /// Whether that was a quiet one, and it has had nothing but bare beats since.
+    is_undisturbed: bool,
     stores: Vec<Action>,
     notes: Vec<(HostId, Vec<u8>)>,
     pub(crate) deposit: Pieces,
@@ -140,7 +143,10 @@ impl Failover {
             boot_epoch: clock_epoch,
             wake: now,
             busy_until: now,
-            is_resting: false,
+            rest_until: now,
+            long_until: now,
+            rhythm: Rhythm::Pressed,
+            is_undisturbed: false,
             stores: Vec::new(),
             notes: Vec::new(),
             deposit: Pieces::new(),
@@ -170,7 +176,7 @@ impl Failover {
                 Peer::new(host, other, keys, self.secret.derive(&"peer"), self.speaks, now)
             });
             peer.set_keys(keys);
-            peer.may_be_quiet = self.seats.iter().any(|seat| quiet::is_allowed(seat.member.group()));
+            peer.may_be_quiet = self.seats.iter().any(|seat| rhythm::takes_turns(seat.member.group()));
             seats.iter().for_each(|dropped| peer.outbox.forget(dropped.home()));
             // It may be a candidate only from now on, and have told of its new bundle already.
             if peer.takes_copies(now) {
@@ -180,6 +186,17 @@ impl Failover {
         }
         peers.iter().for_each(|gone| self.recall_device_timing(gone.host, gone.state.device_timing_s, now));
         self.pace.path_bit_s = config.rate_bit_s;
+    }
+
+    /// From when it grants and claims leases.
+    fn ready_at(&self) -> Instant {
+        let waits = self.seats.iter().map(|seat| seat.member.group().longest_grant(LeaseTiming::STANDARD));
+        self.booted_at + waits.fold(LeaseTiming::STANDARD.grant, Duration::max)
+    }
+
+    /// By then it has heard from all that started with it, and no longer from its predecessor.
+    fn started_at(&self) -> Instant {
+        self.ready_at() + LeaseTiming::STANDARD.grant
     }
 
     /// Whether `config` is from before a change that this host has taken, of a shard that it can run under both, or of the
@@ -238,7 +255,7 @@ impl Failover {
 
     /// Whether another process has used this host's name, later than a former one's datagrams could still be under way.
     pub fn has_seen_second_copy(&self) -> bool {
-        self.peers.iter().any(|peer| peer.heard_other_copy_at > Some(self.booted_at + STARTING))
+        self.peers.iter().filter_map(|peer| peer.heard_other_copy_at).any(|at| at > self.started_at())
     }
 
     /// The lease under which a shard's controllers were started, if it still holds at `now`.
@@ -263,7 +280,7 @@ impl Failover {
         now: Instant,
     ) -> Option<Forward> {
         self.notice_stall(now);
-        self.is_resting &= wire::is_beat(datagram) && now < self.wake;
+        self.is_undisturbed &= wire::is_beat(datagram) && now < self.wake;
         let place =
             wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
         match place.and_then(|place| Some((place, self.peers[place].open(datagram)?))) {
@@ -349,7 +366,7 @@ impl Failover {
     pub fn copy(&mut self, shard: HostId, key: RecordKey, copied: Copied, by: Instant) {
         if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
             running.stream.push(key, copied, by);
-            self.busy_until = by + quiet::AFTER_A_COPY;
+            self.busy_until = by + rhythm::AFTER_A_COPY;
         }
     }
 
@@ -482,46 +499,48 @@ impl Failover {
             let heard = self.peers.iter().filter(|peer| peer.is_heard(now));
             self.wall_clock.compare(heard.filter_map(|peer| peer.wall));
         }
-        let lease_due = (0..self.seats.len()).filter_map(|seat| self.advance_lease(seat, now, out)).min();
+        let started_at = self.started_at();
+        let lease_due =
+            (0..self.seats.len()).filter_map(|seat| self.advance_lease(seat, started_at, now, out)).min();
         let copies_due =
             self.seats.iter_mut().filter_map(|seat| seat.send_copies(&mut self.peers, now)).min();
         self.seats.iter_mut().for_each(|seat| seat.pool_copies(&mut self.peers, now));
         self.seats.iter_mut().for_each(|seat| seat.send_notes(&mut self.peers, now));
         self.peers.iter_mut().for_each(|peer| peer.send_deposits(&self.deposit, now));
         self.seats.iter_mut().for_each(|seat| seat.relay_copies(&mut self.peers, now));
-        let is_quiet = self.is_quiet(now);
-        self.is_resting = is_quiet;
-        if !is_quiet {
-            self.peers.iter_mut().for_each(Peer::end_quiet);
-        }
-        (0..self.peers.len()).for_each(|place| self.send_if_due(place, is_quiet, now, out));
+        let rhythm_due = self.follow_rhythm(now);
+        (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
         self.wake = self
             .peers
             .iter()
             .map(|peer| peer.due(self.pace))
             .chain(lease_due)
             .chain(copies_due)
-            .min()
-            .unwrap_or(Instant::NEVER);
+            .fold(rhythm_due, Instant::min);
         self.wake
     }
 
     /// Whether the datagrams since the last poll have only renewed leases that had time to spare. Then they need no poll.
-    pub fn is_resting(&self) -> bool {
-        self.is_resting && self.peers.iter().all(|peer| self.wake <= peer.due(self.pace))
+    pub fn is_undisturbed(&self) -> bool {
+        self.is_undisturbed && self.peers.iter().all(|peer| self.wake <= peer.due(self.pace))
     }
 
-    /// Whether it holds its own shard's lease with time to spare, claims no other, and hears every host.
-    fn is_quiet(&self, now: Instant) -> bool {
-        let is_at_rest = |seat: &Seat| match seat.lease(now) {
-            Some(lease) if seat.home() == self.own.host => {
-                now + quiet::LEAST_LEFT < lease.expires && quiet::is_allowed(seat.member.group())
-            }
-            _ => seat.home() != self.own.host && seat.member.claim(now).is_none(),
-        };
-        self.busy_until <= now
-            && self.seats.iter().all(is_at_rest)
-            && self.peers.iter().all(|peer| peer.is_up(now))
+    /// Brings the next messages forward, if the rhythm has quickened. Returns when it may next do so.
+    fn follow_rhythm(&mut self, now: Instant) -> Instant {
+        let (rhythm, due) = self.choose_rhythm(now);
+        let before = std::mem::replace(&mut self.rhythm, rhythm);
+        self.is_undisturbed = rhythm >= Rhythm::Quiet;
+        if rhythm == Rhythm::Resting {
+            self.long_until = now + LEASE;
+        }
+        // A short claim would take the place of long ones that have yet to be answered, just as the lease runs low.
+        let wants_long = now < self.long_until.min(self.rest_until);
+        self.seats.iter_mut().for_each(|seat| seat.member.wants_long = wants_long);
+        for place in (0..self.peers.len()).filter(|_| rhythm < before) {
+            let is_pressing = before == Rhythm::Resting || self.is_pressing(&self.peers[place], now);
+            self.peers[place].send_within(if is_pressing { HOST_HEARTBEAT } else { rhythm::HEARTBEAT });
+        }
+        due
     }
 
     fn notice_stall(&mut self, now: Instant) {
@@ -544,7 +563,8 @@ impl Failover {
         let arrival = peer.receive(message, self.own.nonce, now);
         let origin = Origin { host: peer.host, is_fresh: arrival != Arrival::Stale };
         self.origin = (arrival != Arrival::Overtaken).then_some(origin);
-        self.is_resting &= arrival == Arrival::Newest && message.copies.is_empty() && message.acks.is_empty();
+        self.is_undisturbed &=
+            arrival == Arrival::Newest && message.copies.is_empty() && message.acks.is_empty();
         if arrival == Arrival::First {
             peer.outbox.clear();
             peer.deposits.begin_anew();
@@ -552,7 +572,8 @@ impl Failover {
         if arrival != Arrival::Stale {
             peer.take_acks(message, now);
         }
-        for seat in &mut self.seats {
+        let has_changed = arrival == Arrival::First || peer.state.revisions != revisions;
+        for seat in self.seats.iter_mut().filter(|_| has_changed) {
             // Until it took its new bundle, the peer dropped the records of any bus that the old one lacked.
             let is_revised = peer.state.revisions.get(&seat.home()) != revisions.get(&seat.home());
             if arrival == Arrival::First || is_revised {
@@ -589,16 +610,27 @@ impl Failover {
     }
 
     /// Claims, renews or gives up one shard's lease.
-    fn advance_lease(&mut self, index: usize, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+    fn advance_lease(
+        &mut self,
+        index: usize,
+        started_at: Instant,
+        now: Instant,
+        out: &mut Vec<Action>,
+    ) -> Option<Instant> {
         let condition = self.condition();
         let seat = &mut self.seats[index];
+        // Most seats are a witness's, which has nothing to do but answer.
+        if !seat.has_candidate(self.own.host) && seat.running.is_none() && seat.member.claim(now).is_none() {
+            return None;
+        }
         let (home, own) = (seat.home(), Fitness { condition, revision: seat.revision });
         let handover_due = seat.hand_over(&self.peers, own, now);
         let peer = |host| self.peers.iter().find(|peer| peer.host == host);
         // Hosts that start together become ready together, but hear of it a little later.
-        let is_starting = now < self.booted_at + STARTING;
+        let is_starting = now < started_at;
         let is_up =
-            |host| peer(host).is_some_and(|peer| peer.is_up(now) || (is_starting && peer.is_heard(now)));
+            |peer: &Peer| (peer.is_up(now) && !peer.is_overdue(now)) || (is_starting && peer.is_heard(now));
+        let is_up = |host| peer(host).is_some_and(is_up);
         let fitness = |host| peer(host).map_or(own, |peer| peer.fitness(home));
         let least_epoch = Epoch(self.boot_epoch.0.saturating_add((now - self.booted_at).as_millis() as u64));
         // One that has lost the devices' records gets them back only from a holder, so it lets another take over first.
@@ -608,7 +640,7 @@ impl Failover {
             && seat.member.claim(now).is_none()
             && seat.running.is_none()
         {
-            true => Some(self.booted_at + STARTING),
+            true => Some(started_at),
             false => seat.member.poll(is_up, fitness, least_epoch, now),
         };
         let has_started = seat.follow_lease(&mut self.peers, now);
@@ -620,17 +652,21 @@ impl Failover {
         due.into_iter().chain(handover_due).min()
     }
 
-    fn send_if_due(&mut self, place: usize, is_quiet: bool, now: Instant, out: &mut Vec<Action>) {
+    fn send_if_due(&mut self, place: usize, now: Instant, out: &mut Vec<Action>) {
         if now < self.peers[place].due(self.pace) {
             return;
         }
         let (to, process) = (self.peers[place].host, self.peers[place].process());
         let is_up = |host| self.peers.iter().any(|peer| peer.host == host && peer.is_up(now));
-        let shared = || self.seats.iter().filter(|seat| seat.member.group().includes(to));
-        let run_by_both = shared().filter(|seat| seat.has_candidate(to) && seat.has_candidate(self.own.host));
+        let shared = Vec::from_iter(self.seats.iter().filter(|seat| seat.member.group().includes(to)));
+        let shared = || shared.iter().copied();
+        let run_by_both = Vec::from_iter(
+            shared().filter(|seat| seat.has_candidate(to) && seat.has_candidate(self.own.host)),
+        );
+        let run_by_both = run_by_both.iter().copied();
         let news = LeaseNews {
             state: HostState {
-                is_ready: now >= self.booted_at + LeaseTiming::STANDARD.grant,
+                is_ready: now >= self.ready_at(),
                 has_working_disk: self.condition() == Condition::Well,
                 device_timing_s: [self.device_timing_s[0].max(self.found_revert_s), self.device_timing_s[1]],
                 holdover_s: self.holdover_s,
@@ -662,9 +698,11 @@ impl Failover {
                     ))
                 })
                 .collect(),
-            remarks: (shared().flat_map(|seat| seat.remarks_for(to, &self.peers, now)))
-                .chain((self.condition() == Condition::Drained).then_some(Remark::Drained))
-                .collect(),
+            remarks: (shared()
+                .filter(|seat| seat.has_candidate(to))
+                .flat_map(|seat| seat.remarks_for(&self.peers[place], &self.peers, now)))
+            .chain((self.condition() == Condition::Drained).then_some(Remark::Drained))
+            .collect(),
             silent_timings_s: (self.peers.iter().filter(|peer| !peer.is_heard(now)))
                 .map(|peer| (peer.host, peer.state.device_timing_s))
                 .filter(|&(host, timing_s)| {
@@ -676,15 +714,16 @@ impl Failover {
                 .filter(|seat| !seat.member.hears_quorum(is_up))
                 .map(Seat::home)
                 .collect(),
+            is_resting: self.is_resting() && !self.peers[place].is_overdue(now),
         };
-        let own = self.seat(self.own.host).filter(|_| is_quiet);
-        let turn = own.map(|seat| quiet::next_turn(seat.member.group(), to, now));
+        let turn = self.next_turn(&self.peers[place], now);
+        let claimed = shared().filter(|seat| seat.member.is_claiming(now));
+        let claim_interval =
+            claimed.map(|seat| CLAIM_INTERVAL * (seat.member.group().seats() / SIZE).max(1) as u32).min();
         let peer = &mut self.peers[place];
         let (datagram, train) = peer.send(Moment { nonce: self.own.nonce, at: now }, news, turn, self.pace);
         self.pace.turn.take_if(|host| *host == to);
-        if shared().any(|seat| seat.member.is_claiming(now)) {
-            peer.send_by(now + CLAIM_INTERVAL);
-        }
+        claim_interval.into_iter().for_each(|interval| peer.send_by(now + interval));
         out.push(Action::Transmit { to, datagram, train });
         let refills =
             Vec::from_iter(shared().filter_map(|seat| Some((seat.home(), seat.member.refill_news(now)?))));

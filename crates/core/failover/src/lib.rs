@@ -19,7 +19,7 @@
 //! | `cuts` | helping a standby that cannot reach the holder |
 //! | `peer`, `wire`, `beat`, `remark` | the datagrams between two hosts, and whether the other host is alive |
 //! | `deposit` | what a host leaves with the other members, and has back before it gets a lease |
-//! | `quiet` | fewer of them between sessions |
+//! | `rhythm` | how often they leave |
 //! | `pace` | and on a slow uplink |
 //! | `timers` | the other hosts' device timers |
 //! | `wall_clock` | the host's wall clock, as the others correct it |
@@ -36,9 +36,9 @@ mod host;
 pub mod lease;
 mod pace;
 mod peer;
-mod quiet;
 mod remark;
 mod replication;
+mod rhythm;
 mod seat;
 mod status;
 mod succession;
@@ -47,10 +47,11 @@ mod unclaimed;
 mod wall_clock;
 mod wire;
 
-pub use group::{Group, Quorums, Refill, Seating};
+pub use group::{Group, Quorums, Refill, Seating, Term};
 pub use host::{Action, Config, Failover};
 pub use lease::Lease;
 pub use replication::{Copied, CopyRoom, RecordKey};
+pub use rhythm::{HEARTBEAT_AT_REST, LEAST_LEFT};
 pub use status::{Role, ShardStatus, Status};
 pub use unclaimed::Unclaimed;
 pub use wire::{Forward, sender_of};

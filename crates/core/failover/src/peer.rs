@@ -4,9 +4,9 @@ use crate::beat::Said;
 use crate::deposit::{Deposits, Pieces, Processes};
 use crate::lease::{Claim, Process};
 use crate::pace::Pace;
-use crate::quiet;
 use crate::remark::Remark;
 use crate::replication::{Fragment, Outbox, Secrecy};
+use crate::rhythm::{self, HEARTBEAT_AT_REST};
 use crate::wall_clock::Reading;
 use crate::wire::{
     Body, Envelope, Forward, HELD_UNIT, HostState, LeaseNews, Message, Moment, encode, is_beat,
@@ -32,6 +32,9 @@ const DOWN_AFTER: Duration = Duration::from_secs(3);
 
 /// A message that echoes an older stamp than this is a replay, or comes from a host that cannot hear this one.
 const FRESH_FOR: Duration = Duration::from_secs(6);
+
+/// The time between two messages at rest, if one is lost between them.
+const LONGEST_REST: Duration = HEARTBEAT_AT_REST.saturating_mul(2);
 
 /// The copies of a datagram that a takeover waits for.
 const URGENT_COPIES: u16 = 4;
@@ -67,8 +70,18 @@ pub(crate) struct Peer {
     pub heard_other_copy_at: Option<Instant>,
     /// Whether it has said that it does not know a refill to be in effect, and has had no answer.
     pub asks_of_refills: bool,
-    /// Whether it may be [quiet].
+    /// Whether it may write to the members [in turn](rhythm).
     pub may_be_quiet: bool,
+    /// Whether its newest message says that it rests.
+    is_resting: bool,
+    /// When it was first told since then that this host does not rest, upon which it answers at once.
+    woken_at: Instant,
+    /// Whether it has the lower number, and so sets the phase of their turns at rest.
+    pub leads: bool,
+    /// The time between two turns, as of the last.
+    period: Duration,
+    /// When the next message leaves if it is overdue by then.
+    prod_at: Instant,
     /// How many messages it has been sent.
     pub sent: usize,
     /// When copies last came from it.
@@ -140,6 +153,11 @@ impl Peer {
             heard_other_copy_at: None,
             asks_of_refills: false,
             may_be_quiet: false,
+            is_resting: false,
+            woken_at: Instant::NEVER,
+            leads: host < own,
+            period: HOST_HEARTBEAT,
+            prod_at: Instant::NEVER,
             sent: 0,
             copied_at: None,
             is_urgent: false,
@@ -200,10 +218,34 @@ impl Peer {
     pub fn is_heard(&self, now: Instant) -> bool {
         let Some(heard_at) = self.heard_at else { return false };
         // Standbys need the shorter wait to pool their last copies.
-        let was_busy = self.copied_at.is_some_and(|at| heard_at + HOST_HEARTBEAT < at + quiet::AFTER_A_COPY);
+        let was_busy = self.copied_at.is_some_and(|at| heard_at + HOST_HEARTBEAT < at + rhythm::AFTER_A_COPY);
         let rarer_by =
-            if self.may_be_quiet && !was_busy { quiet::HEARTBEAT - HOST_HEARTBEAT } else { Duration::ZERO };
-        now < heard_at + DOWN_AFTER + 2 * rarer_by
+            if self.may_be_quiet && !was_busy { rhythm::HEARTBEAT - HOST_HEARTBEAT } else { Duration::ZERO };
+        now < heard_at + self.longest_rest() + DOWN_AFTER + 2 * rarer_by
+    }
+
+    /// For how long it may keep silent beyond the usual.
+    fn longest_rest(&self) -> Duration {
+        let until_woken = self.woken_at - self.heard_at.unwrap_or_default();
+        if self.is_resting { LONGEST_REST.min(until_woken) } else { Duration::ZERO }
+    }
+
+    /// When it is asked for a heartbeat.
+    fn overdue_at(&self) -> Option<Instant> {
+        self.heard_at.filter(|_| self.is_resting).map(|at| at + LONGEST_REST + HOST_HEARTBEAT)
+    }
+
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.overdue_at().is_some_and(|at| at <= now) && self.is_heard(now)
+    }
+
+    pub fn is_slow(&self, now: Instant) -> bool {
+        self.round_trip > SLOWING_ROUND_TRIP && self.is_heard(now)
+    }
+
+    /// Whether it rests, and nothing waits to be sent to it or acknowledged.
+    pub fn is_at_rest(&self, now: Instant) -> bool {
+        self.is_resting && !self.is_overdue(now) && self.outbox.is_empty()
     }
 
     /// Whether it is heard, and ready to grant leases.
@@ -261,7 +303,11 @@ impl Peer {
 
     /// Takes an authentic message, at the process with `own_nonce`.
     pub fn receive(&mut self, message: &Message, own_nonce: u64, now: Instant) -> Arrival {
-        let fresh_echo = message.echo.filter(|echo| echo.nonce == own_nonce && now < echo.at + FRESH_FOR);
+        let is_of_rest = self.is_resting || message.news.is_resting;
+        let rested =
+            if is_of_rest { LONGEST_REST.min(HELD_UNIT * message.held.into()) } else { Duration::ZERO };
+        let fresh_echo =
+            message.echo.filter(|echo| echo.nonce == own_nonce && now < echo.at + rested + FRESH_FOR);
         let is_same_process = self.stamp.is_some_and(|known| known.nonce == message.stamp.nonce);
         let is_former = self.former == Some(message.stamp.nonce);
         // A replay from a former process must not displace a live one. Nor must a former copy that overhears the stamps.
@@ -293,9 +339,16 @@ impl Peer {
             self.stamped_at = now;
             (self.stamp, self.newest) = (Some(message.stamp), Some(message.without_copies()));
             self.wall = fresh_echo.map(|echo| Reading::new(message.news.wall, echo.at, now));
-            self.round_trip = fresh_echo.map_or(Duration::ZERO, |echo| now - echo.at);
+            self.round_trip = fresh_echo.map_or(Duration::ZERO, |echo| now - (echo.at + rested));
             if self.round_trip > SLOWING_ROUND_TRIP {
                 self.send_by(self.free_at + SLOW_PATH_HEARTBEAT);
+            }
+            // It must have its first long grant before the short one ends.
+            let was_resting = std::mem::replace(&mut self.is_resting, message.news.is_resting);
+            if !(was_resting && self.is_resting && fresh_echo.is_some() && message.copies.is_empty()) {
+                self.send_within(rhythm::HEARTBEAT);
+            } else if self.leads && self.period > rhythm::HEARTBEAT {
+                self.send_by(now + self.period / 2);
             }
             // A replay can make the sender echo a former process, but only a live one can prove itself.
             let names_another =
@@ -332,6 +385,7 @@ impl Peer {
         let is_unchanged = !is_first && state == self.state;
         self.up_since = self.up_since.filter(|_| is_unchanged).or(Some(now)).filter(|_| state.is_ready);
         (self.heard_at, self.state) = (Some(now), state);
+        (self.prod_at, self.woken_at) = (self.overdue_at().unwrap_or(Instant::NEVER), Instant::NEVER);
         if is_first { Arrival::First } else { Arrival::Newest }
     }
 
@@ -342,10 +396,11 @@ impl Peer {
 
     /// Whether an authentic request to forward is no replay, at the process with `own_nonce`.
     pub fn is_new_forward(&mut self, datagram: &[u8], echo: Moment, own_nonce: u64, now: Instant) -> bool {
-        while self.forwarded.first().is_some_and(|&(at, _)| at + FRESH_FOR <= now) {
+        while self.forwarded.first().is_some_and(|&(at, _)| at + FRESH_FOR + LONGEST_REST <= now) {
             self.forwarded.pop_first();
         }
-        let is_fresh = echo.nonce == own_nonce && echo.at <= now && now < echo.at + FRESH_FOR;
+        let is_fresh =
+            echo.nonce == own_nonce && echo.at <= now && now < echo.at + self.longest_rest() + FRESH_FOR;
         let has_room = self.forwarded.len() < FORWARDS_MAX;
         is_fresh
             && has_room
@@ -354,7 +409,7 @@ impl Peer {
 
     /// Whether it is worth queueing copies for it. If not, it gets them all when it is next heard.
     pub fn takes_copies(&self, now: Instant) -> bool {
-        self.heard_at.is_some_and(|heard_at| now < heard_at + FRESH_FOR)
+        self.heard_at.is_some_and(|heard_at| now < heard_at + self.longest_rest() + FRESH_FOR)
     }
 
     /// The fragments in a message that is not stale. They will be acknowledged.
@@ -386,9 +441,9 @@ impl Peer {
         self.due = self.due.min(time);
     }
 
-    /// Has its next heartbeat leave in the usual time.
-    pub fn end_quiet(&mut self) {
-        self.send_by(self.free_at + HOST_HEARTBEAT);
+    /// Has its next message leave no later than this after the last.
+    pub fn send_within(&mut self, interval: Duration) {
+        self.send_by(self.free_at + interval);
     }
 
     pub fn hurry(&mut self, now: Instant) {
@@ -401,18 +456,21 @@ impl Peer {
         if pace.lets_copy_to(self.host) && self.outbox.is_ready() {
             return self.free_at;
         }
-        self.due.max(self.free_at).max(self.spared_until)
+        self.due.min(self.prod_at).max(self.free_at).max(self.spared_until)
     }
 
-    /// The next datagram, filled up with copies of records. A quiet host gives the time of its next `turn`.
+    /// The next datagram, filled up with copies of records. The next `turn` is when another is due.
     pub fn send(
         &mut self,
         stamp: Moment,
         news: LeaseNews,
-        turn: Option<Instant>,
+        (turn, period): (Instant, Duration),
         pace: Pace,
     ) -> (Vec<u8>, Train) {
         let (mut message, now) = (self.compose(stamp, news, pace.lets_copy_to(self.host)), stamp.at);
+        if !message.news.is_resting {
+            self.woken_at = self.woken_at.min(now);
+        }
         let copied_bytes = message.copies.len();
         if copied_bytes > 0 {
             self.copies_sent_at = now;
@@ -432,7 +490,8 @@ impl Peer {
         let gap = sending_time(datagram.len(), pace.path_bit_s.unwrap_or(ASSUMED_RATE_BIT_S));
         self.free_at = now + gap * copies.into();
         self.spared_until = now + pace.least_interval(datagram.len() - copied_bytes);
-        self.due = self.next_heartbeat(turn, now);
+        (self.due, self.period) = (self.next_heartbeat(turn, now), period);
+        self.prod_at = Some(self.prod_at).filter(|&at| now < at).unwrap_or(Instant::NEVER);
         let train = Train { payload_bytes: datagram.len(), copies, gap };
         (datagram, train)
     }
@@ -467,12 +526,8 @@ impl Peer {
         Message { batch, copies: self.secrecy.seal(fragments, version), ..message }
     }
 
-    fn next_heartbeat(&self, turn: Option<Instant>, now: Instant) -> Instant {
-        if self.round_trip > SLOW_ROUND_TRIP && self.is_heard(now) {
-            now + SLOW_PATH_HEARTBEAT
-        } else {
-            turn.unwrap_or(now + HOST_HEARTBEAT)
-        }
+    fn next_heartbeat(&self, turn: Instant, now: Instant) -> Instant {
+        if self.round_trip > SLOW_ROUND_TRIP && self.is_heard(now) { now + SLOW_PATH_HEARTBEAT } else { turn }
     }
 }
 

@@ -157,7 +157,7 @@ impl Seat {
         if message.news.stuck.contains(&home) && arrival == Arrival::Newest {
             self.copy_all_to(from.host, RECENT, now);
         }
-        if arrival != Arrival::Stale {
+        if arrival != Arrival::Stale && message.news.has_remarks() {
             message.news.all_remarks().for_each(|remark| self.hear_remark(from.host, remark));
         }
         // A majority that has restarted with clocks that are behind can choose too low an epoch, or the same again. The lease
@@ -236,16 +236,15 @@ impl Seat {
         }
     }
 
-    /// What to tell `host` of this shard.
-    pub fn remarks_for(&self, host: HostId, peers: &[Peer], now: Instant) -> impl Iterator<Item = Remark> {
+    /// What to tell `peer` of this shard.
+    pub fn remarks_for(&self, peer: &Peer, peers: &[Peer], now: Instant) -> impl Iterator<Item = Remark> {
+        let host = peer.host;
         let has_released = self.member.claim(now).is_some_and(|claim| claim.stage == Stage::Released);
         let legacy = self.succession.left.filter(|_| has_released && self.has_candidate(host));
-        let asker =
-            peers.iter().find(|peer| peer.host == host && peer.is_heard(now) && peer.is_leaving(self.home()));
+        let asker = Some(peer).filter(|peer| peer.is_leaving(self.home()) && peer.is_heard(now));
         let unclaimed = (self.running.iter().filter(move |_| self.has_candidate(host)))
             .flat_map(move |running| running.unclaimed.remarks(self.home(), asker.map(|peer| peer.sent)));
-        let is_starting =
-            peers.iter().any(|peer| peer.host == host && peer.is_heard(now) && !peer.state.is_ready);
+        let is_starting = !peer.state.is_ready && peer.is_heard(now);
         let records = (is_starting && self.has_records && self.has_candidate(host))
             .then_some(Remark::Records(self.home()));
         let holder = self.cut_off.get(&host).and_then(|_| self.heard_holder(peers, now));
@@ -351,8 +350,8 @@ impl Seat {
     /// Passes the last copies from a holder that has fallen silent on to the other standbys.
     pub fn pool_copies(&mut self, peers: &mut [Peer], now: Instant) {
         self.inbox.forget_old(now);
-        let holder = self.member.holder(now);
-        if !peers.iter().any(|peer| holder == Some(peer.host) && !peer.is_up(now)) {
+        let holder = self.member.holder(now).filter(|_| self.inbox.has_recent());
+        if !holder.is_some_and(|host| peers.iter().any(|peer| peer.host == host && !peer.is_up(now))) {
             return;
         }
         let fragments = Vec::from_iter(self.inbox.take_recent());

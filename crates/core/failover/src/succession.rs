@@ -66,7 +66,8 @@ mod tests {
         let offered = Some(Legacy { epoch: Epoch(5), revision: 0, session: SessionId(9) });
         let mut succession = Succession { offered, highest: Epoch(own), ..Succession::default() };
         for (host, highest) in (1..).zip(others) {
-            let grant = Grant { number: 1, stamp: Instant::default(), highest: Some(Epoch(highest)) };
+            let grant =
+                Grant { number: 1, stamp: Instant::default(), highest: Some(Epoch(highest)), is_long: false };
             succession.note_grant(HostId(host), grant);
         }
         succession.inherit(1, Epoch(7), 3).is_some()

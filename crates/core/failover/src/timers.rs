@@ -29,12 +29,14 @@ impl Failover {
 
     /// Those hosts whose revert timer or write delay is longer than this host's, with both in seconds.
     pub fn longer_device_timings(&self) -> impl Iterator<Item = (HostId, [u16; 2])> {
-        let told =
-            self.peers.iter().map(|peer| (peer.host, peer.state.device_timing_s)).filter(|&(host, _)| {
-                self.seats.iter().any(|seat| seat.has_candidate(host) && seat.has_candidate(self.own.host))
-            });
+        let told = self.peers.iter().map(|peer| (peer.host, peer.state.device_timing_s));
         let retired = self.retired.iter().map(|(&host, &(theirs, _))| (host, theirs));
-        told.chain(retired).filter(move |&(_, theirs)| is_longer(theirs, self.device_timing_s))
+        let is_fellow = |host| {
+            self.seats.iter().any(|seat| seat.has_candidate(host) && seat.has_candidate(self.own.host))
+        };
+        told.chain(retired).filter(move |&(host, theirs)| {
+            is_longer(theirs, self.device_timing_s) && (self.retired.contains_key(&host) || is_fellow(host))
+        })
     }
 
     /// Takes one of those from a former process, until that host is heard. If it has been retired, until its timer has run out.

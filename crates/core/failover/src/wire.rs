@@ -37,6 +37,7 @@ layout! {
 
     struct LeaseNews {
         state, wall, claims, grants, kept, marking, unclaimable, stuck, outbid, silent_timings_s, remarks since 7,
+        is_resting since 7,
     };
 
     enum Remark {
@@ -50,11 +51,11 @@ layout! {
 
     struct HostState { is_ready, has_working_disk, device_timing_s, holdover_s, revisions };
 
-    struct Claim { number, stage };
+    struct Claim { number, stage, is_long since 7 };
 
     enum Stage { 0 Asking, 1 Chosen(epoch), 2 Released };
 
-    struct Grant { number, stamp, highest };
+    struct Grant { number, stamp, highest, is_long since 7 };
 
     struct Forward { host, datagram };
 
@@ -110,6 +111,8 @@ pub(crate) struct LeaseNews {
     pub silent_timings_s: Vec<(HostId, [u16; 2])>,
     /// Read them with [`all_remarks`](Self::all_remarks).
     pub remarks: Vec<Remark>,
+    /// Whether the sender is content with the receiver's [rarest](crate::rhythm) messages.
+    pub is_resting: bool,
 }
 
 /// What a host says of itself.

@@ -14,7 +14,7 @@
 //! `cargo test --release -p feederwide-failover --test model_check -- --ignored --nocapture --test-threads 1`.
 
 use feederwide_failover::lease::{Claim, Grant, Lease, LeaseTiming, Member, Process, RefillNews, Stage};
-use feederwide_failover::{Group, Refill};
+use feederwide_failover::{Group, Refill, Term};
 use feederwide_model::{Epoch, HostId, Instant};
 use stateright::{Checker, Model, Property};
 use std::collections::BTreeSet;
@@ -23,6 +23,8 @@ use std::time::Duration;
 const TICK: Duration = Duration::from_secs(1);
 const TIMING: LeaseTiming =
     LeaseTiming { lease: Duration::from_secs(2), grant: Duration::from_secs(2), stagger: Duration::ZERO };
+
+const LONG: Option<[Term; 3]> = Some([Term::Long; 3]);
 
 /// Marks the nonce of a second copy of the home.
 const COPY: u64 = 1 << 32;
@@ -59,6 +61,9 @@ struct Scenario {
     copies: bool,
     /// Whether a claim's epoch is at least the wall clock. Otherwise only the members' memories keep epochs rising.
     clocks: bool,
+    /// The term in each member's version of the group, if holders may begin and cease to rest at any time. A short lease then
+    /// lasts for one tick.
+    rests: Option<[Term; 3]>,
     bug: Option<Bug>,
 }
 
@@ -67,6 +72,10 @@ struct Scenario {
 enum Bug {
     /// A member grants as soon as it has restarted.
     NoWaitAfterRestart,
+    /// It waits out only a short grant, as release 0.4.0 would.
+    ShortWaitAfterRestart,
+    /// A short grant is taken for a long one.
+    LongByAsking,
     /// A grant counts from when it arrives, and not from when the claim left.
     StampOnArrival,
     /// The first round does not tell the highest epoch, and the second always seems to have a higher one.
@@ -129,6 +138,7 @@ enum Step {
     Deliver(Message),
     Restart(usize),
     Release(usize),
+    Rest(usize),
     Refill,
     Regroup(usize, Option<u32>),
 }
@@ -142,7 +152,7 @@ impl Scenario {
             newcomers: witnesses.clone(),
             former_seats: 3,
         });
-        Group { home: HostId(0), standbys: vec![HostId(1)], witnesses, vacant, refill }
+        Group { home: HostId(0), standbys: vec![HostId(1)], witnesses, vacant, refill, term: Term::Short }
     }
 
     fn member(&self, host: usize, nonce: u64, booted: Instant) -> (Process, Member) {
@@ -161,15 +171,24 @@ impl Scenario {
             (true, Some(Bug::MajorityOfCopies)) => vec![witnesses.remove(0)],
             (true, _) => Vec::new(),
         };
+        let term = match self.rests {
+            Some(_) if self.bug == Some(Bug::ShortWaitAfterRestart) && nonce > 0 => Term::Short,
+            Some(terms) => terms[host],
+            None => Term::Short,
+        };
         (
             own,
             Member::new(
                 own,
-                Group { home: HostId(0), standbys, witnesses, vacant: 0, refill: None },
-                TIMING,
+                Group { term, ..Group::new(HostId(0), standbys, witnesses) },
+                self.timing(),
                 booted,
             ),
         )
+    }
+
+    fn timing(&self) -> LeaseTiming {
+        if self.rests.is_some() { LeaseTiming { lease: TICK, grant: TICK, ..TIMING } } else { TIMING }
     }
 
     fn least_epoch(&self, now: Instant) -> Epoch {
@@ -202,6 +221,7 @@ impl Scenario {
         }
         if let Some(mut grant) = message.grant.filter(|_| *process == message.to) {
             match self.bug {
+                Some(Bug::LongByAsking) => grant.is_long = member.wants_long,
                 Some(Bug::StampOnArrival) => grant.stamp = now,
                 Some(Bug::EpochUntold) => grant.highest = grant.highest.map(|_| Epoch(0)),
                 _ => {}
@@ -229,7 +249,7 @@ impl World {
     fn is_former_lease_confirmed(&self) -> bool {
         let home = self.members[0].1.lease(self.clock(HostId(0)));
         (home.zip(self.takeover))
-            .is_some_and(|(lease, (epoch, at))| lease.epoch <= epoch && lease.expires > at + TIMING.lease)
+            .is_some_and(|(lease, (epoch, at))| lease.epoch <= epoch && lease.confirmed_at > at)
     }
 
     fn compose(&self, from: usize, to: usize) -> Option<Message> {
@@ -291,6 +311,7 @@ impl Model for Scenario {
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend([Step::Tick, Step::Poll(0), Step::Poll(1), Step::Release(0), Step::Release(1)]);
         steps.extend(self.stops.then_some(Step::StoppedTick));
+        steps.extend(self.rests.iter().flat_map(|_| [Step::Rest(0), Step::Rest(1)]));
         let deliverable =
             world.held_back.iter().filter(|message| self.is_on(world, message.to.host.0 as usize));
         steps.extend(deliverable.copied().map(Step::Deliver));
@@ -334,6 +355,10 @@ impl Model for Scenario {
                 world
                     .zombies
                     .extend(Some(former).filter(|former| self.zombies && former.lease(now).is_some()));
+            }
+            Step::Rest(host) => {
+                before.members[host].1.claim(clock(host)).filter(|claim| claim.stage > Stage::Asking)?;
+                world.members[host].1.wants_long ^= true;
             }
             Step::Refill => (world.is_refilled, world.members[3]) = (true, self.member(3, 0, now)),
             Step::Regroup(host, member) if self.keeps_bundles && (host, member) != (0, Some(3)) => {
@@ -411,10 +436,15 @@ searches! {
     epochs_rise_across_a_restart: { ticks: 3, restarts: 1, clocks: true } breaks [];
     epochs_rise_across_a_refill: { retirement: true, clocks: true } breaks [];
     epochs_rise_across_a_pause: { stops: true, clocks: true } breaks [ONE_HOLDER];
+    long_leases: { rests: LONG } breaks [];
+    a_long_lease_and_a_restart_beside_the_former_process: { rests: LONG, ticks: 1, restarts: 1, zombies: true } breaks [];
+    a_long_lease_beside_a_member_that_grants_none: { rests: Some([Term::Long, Term::Changing, Term::Short]) } breaks [];
 
     a_restart_with_stuck_clocks: { ticks: 3, restarts: 1, clocks: true, bug: Some(Bug::ClocksStuck) } breaks [RISING_BY_CLOCKS];
     two_copies_need_only_a_majority: { copies: true, witnesses: 2, ticks: 0, bug: Some(Bug::MajorityOfCopies) } breaks [ONE_HOLDER, RISING_EPOCHS];
     granting_straight_after_a_restart: { ticks: 0, restarts: 1, bug: Some(Bug::NoWaitAfterRestart) } breaks [ONE_HOLDER];
+    waiting_out_only_a_short_grant: { rests: LONG, ticks: 1, restarts: 1, bug: Some(Bug::ShortWaitAfterRestart) } breaks [ONE_HOLDER];
+    taking_a_short_grant_for_long: { rests: LONG, ticks: 1, bug: Some(Bug::LongByAsking) } breaks [ONE_HOLDER, RISING_EPOCHS];
     counting_a_lease_from_its_arrival: { bug: Some(Bug::StampOnArrival) } breaks [ONE_HOLDER, RISING_EPOCHS];
     known_issue_a_retired_host_is_left_on_and_a_bundle_goes_back: { retirement: true, bug: Some(Bug::RetiredStaysOn) } breaks [ONE_HOLDER];
     not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];
@@ -424,6 +454,9 @@ searches! {
     #[ignore] deep_two_late_messages: { delays: 2 } breaks [];
     #[ignore] deep_late_message_and_handback: { ticks: 3, delays: 1, releases: 1 } breaks [];
     #[ignore] deep_late_message_and_restart: { ticks: 3, delays: 1, restarts: 1, zombies: true } breaks [];
+    #[ignore] deep_long_lease_and_restart: { rests: LONG, restarts: 1, zombies: true } breaks [];
+    #[ignore] deep_long_lease_and_a_clock_that_stands_still: { rests: LONG, stops: true } breaks [ONE_HOLDER];
+    #[ignore] deep_long_lease_and_late_message: { rests: LONG, ticks: 1, delays: 1 } breaks [];
     #[ignore] deep_refill: { ticks: 3, retirement: true } breaks [];
     #[ignore] deep_two_restarts: { ticks: 4, restarts: 2, zombies: true } breaks [];
 }

@@ -3,7 +3,8 @@
 use crate::component::OWN_LEASE;
 use crate::shard::Guard;
 use crate::{Host, Tap};
-use feederwide_failover::Lease;
+use feederwide_failover::{LEAST_LEFT, Lease};
+use feederwide_model::timings::LEASE;
 use feederwide_model::{DeviceTiming, HostId, Instant};
 use feederwide_supervisor::Terms;
 
@@ -28,6 +29,7 @@ pub(crate) enum Authority {
 #[derive(Clone, Copy)]
 pub(crate) struct Tenure {
     lease: Lease,
+    change_until: Instant,
     /// A successor may not have reached the devices yet, so after a pause only the group can say that there is none.
     is_confirmed_since_pause: bool,
     is_unrivalled: bool,
@@ -54,12 +56,12 @@ impl Authority {
         Some(match self {
             Self::Holding(tenure @ Tenure { lease, standbys, .. }) => Terms {
                 change_until: if tenure.is_confirmed_since_pause {
-                    lease.expires
+                    tenure.change_until
                 } else {
                     least.change_until
                 },
                 renew_until: tenure.renew_until,
-                confirmed_at: lease.confirmed_at(),
+                confirmed_at: lease.confirmed_at,
                 former_until: tenure.formers_ended,
                 all_heard_since: tenure.all_heard_since,
                 formers_renew_until: standbys.map_or(least.formers_renew_until, |others| others.renew_until),
@@ -79,14 +81,24 @@ impl Authority {
                 Terms { renew_until: least.change_until, is_holdover: true, is_unheld: true, rank, ..least }
             }
             Self::Releasing { lease, rank } => {
-                Terms { change_until: lease.expires, confirmed_at: lease.confirmed_at(), rank, ..least }
+                Terms { change_until: lease.expires, confirmed_at: lease.confirmed_at, rank, ..least }
             }
             Self::None => return None,
         })
     }
 }
 
+/// A driver hears of a confirmation only as this moves. So it goes by the short term whenever that has time to spare.
+fn change_until(lease: Lease, now: Instant) -> Instant {
+    Some(lease.confirmed_at + LEASE).filter(|&short| now + LEAST_LEFT < short).unwrap_or(lease.expires)
+}
+
 impl<T: Tap> Host<T> {
+    /// For a driver, with each request and each extension: its lease has not been confirmed since then, whenever it ends.
+    pub fn long_leases_confirmed_at(&self) -> Instant {
+        self.failover.long_leases_confirmed_at()
+    }
+
     /// Over the devices of the bus at `place`.
     pub(crate) fn authority(&self, place: usize, now: Instant) -> Authority {
         let (bus, failover) = (&self.buses[place], &self.failover);
@@ -129,6 +141,7 @@ impl<T: Tap> Host<T> {
         });
         Authority::Holding(Tenure {
             lease,
+            change_until: change_until(lease, now),
             is_confirmed_since_pause: self.is_confirmed_since_pause(lease),
             is_unrivalled,
             renew_until,
@@ -158,6 +171,6 @@ impl<T: Tap> Host<T> {
     }
 
     fn is_confirmed_since_pause(&self, lease: Lease) -> bool {
-        self.woke_at.is_none_or(|at| at < lease.confirmed_at())
+        self.woke_at.is_none_or(|at| at < lease.confirmed_at)
     }
 }

@@ -119,7 +119,7 @@ impl Bus {
     /// The longest timer that its supervisors have found in a device, unless that has long run out since the last one.
     pub fn found_revert(&self, now: Instant) -> Duration {
         let (revert, polled_at) = self.found;
-        if now < polled_at + 2 * revert { revert } else { Duration::ZERO }
+        if !revert.is_zero() && now < polled_at + revert + revert { revert } else { Duration::ZERO }
     }
 
     /// Starts a supervisor, if it needs one and has none.

@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// What buses that no other host has a say in grant themselves.
-pub(crate) const OWN_LEASE: Lease = Lease { epoch: Epoch(0), expires: Instant::NEVER };
+pub(crate) const OWN_LEASE: Lease =
+    Lease { epoch: Epoch(0), expires: Instant::NEVER, confirmed_at: Instant::NEVER };
 
 /// A controller sends a silent neighbour a hello every two seconds.
 const ALL_COPIES_HEARD_WITHIN: Duration = Duration::from_millis(2500);
@@ -84,7 +85,7 @@ impl Component {
 
     /// The latest time at which no other copy of the host is known to have had the lease.
     pub fn confirmed_at(&self) -> Instant {
-        self.lease.map(|(lease, _)| lease.confirmed_at()).unwrap_or_default()
+        self.lease.map(|(lease, _)| lease.confirmed_at).unwrap_or_default()
     }
 }
 

@@ -11,6 +11,7 @@ use crate::disk::Disk;
 use crate::orders::Orders;
 use crate::other_hosts::OtherHosts;
 use crate::parting::Partings;
+use crate::rest::Timetable;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
 use crate::uplink::Queue;
@@ -49,6 +50,7 @@ pub struct Host<T = ()> {
     pub(crate) clocks: ClockWatch,
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
+    pub(crate) timetable: Timetable,
     pub(crate) strays: Strays,
     pub(crate) partings: Partings,
     /// The buses whose neighbours on other hosts have had new incarnations since the last review.
@@ -65,7 +67,8 @@ pub struct Host<T = ()> {
     pub(crate) saving: Vec<usize>,
     /// When the leases and shards are next to be looked after.
     pub(crate) review_due: Instant,
-    pub(crate) handback_check_due: Instant,
+    /// When the other hosts were last told of its buses and their devices.
+    pub(crate) checked_at: Option<Instant>,
     /// Whether a shard may be running while one of its controllers is not.
     pub(crate) has_boots_pending: bool,
     /// Whether any controller of this process has.
@@ -133,6 +136,7 @@ impl<T: Tap> Host<T> {
             clocks: ClockWatch::new(now),
             failover: Failover::boot(config.failover.host, entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
+            timetable: Timetable::default(),
             strays: Strays::default(),
             partings: Partings::new(now.instant),
             newly_followed: BTreeSet::new(),
@@ -144,7 +148,7 @@ impl<T: Tap> Host<T> {
             schedule: Schedule::default(),
             saving: Vec::new(),
             review_due: now.instant,
-            handback_check_due: now.instant,
+            checked_at: None,
             has_boots_pending: false,
             has_caught_up: false,
             has_seen_second_copy: false,
@@ -174,7 +178,7 @@ impl<T: Tap> Host<T> {
                 self.forwards.push(onward);
             }
             self.failover.take_echoes().for_each(|echo| self.queue.uplink.on_echo(echo, now));
-            if !self.failover.is_resting() || self.shards.iter().any(|it| !it.awaiting_lease.is_empty()) {
+            if !self.failover.is_undisturbed() || self.shards.iter().any(|it| !it.awaiting_lease.is_empty()) {
                 self.review_due = now;
             }
             return Ok(self.failover.take_origin());

@@ -62,6 +62,7 @@ mod other_hosts;
 mod parting;
 mod poll;
 mod records;
+mod rest;
 mod review;
 mod schedule;
 mod shard;

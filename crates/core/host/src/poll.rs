@@ -75,12 +75,13 @@ impl<T: Tap> Host<T> {
             _ if shard.unread.is_empty() => Instant::NEVER,
             _ => Instant::default(),
         };
-        if doubts.sift(&mut actions, cleared_at) || lacks_lease {
-            shard.awaiting_lease.insert(place);
-        }
+        let awaits_lease = doubts.sift(&mut actions, cleared_at) || lacks_lease;
         if !*is_caught_up && controller.is_caught_up() {
             (*is_caught_up, self.has_caught_up, bus.must_let_lapse) = (true, true, false);
             self.schedule.mark(Task::Supervisor(place));
+        }
+        if awaits_lease {
+            self.await_lease(place, now.instant);
         }
         actions.drain(..).for_each(|action| self.carry_out(place, action, now.instant, out));
         self.actions = actions;
@@ -217,10 +218,10 @@ impl<T: Tap> Host<T> {
         if !supervisor.is_probing() && shard.unread.remove(&number) && shard.unread.is_empty() {
             shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
         }
-        if supervisor.awaits_lease() {
-            shard.awaiting_lease.insert(place);
-        }
         let (bus, epoch, mut must_save) = (bus.config.site.bus, *epoch, false);
+        if supervisor.awaits_lease() {
+            self.await_lease(place, now);
+        }
         for output in outputs {
             let id = |position| {
                 let site = &self.buses[place].config.site;

@@ -3,7 +3,7 @@
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Host, Now, Output, Tap};
-use feederwide_failover::Action;
+use feederwide_failover::{Action, HEARTBEAT_AT_REST};
 use feederwide_model::{Epoch, Instant};
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ impl<T: Tap> Host<T> {
         self.save_followed(now.instant, out);
         self.save_other_hosts(now.instant, out);
         self.brief_failover(now.instant, out);
+        self.review_rest(now);
         let mut actions = Vec::new();
         self.review_due = self.failover.poll(now.instant, &mut actions);
         if self.failover.has_seen_second_copy() && !std::mem::replace(&mut self.has_seen_second_copy, true) {
@@ -107,9 +108,12 @@ impl<T: Tap> Host<T> {
         }
         let kept = self.shards.iter().filter(|shard| shard.epoch().is_some() || shard.is_holding_over());
         self.failover.set_keeps_devices(|home| kept.clone().any(|shard| shard.home == home));
-        let is_check_due = self.handback_check_due <= now;
+        // This looks at every bus, and a host at rest has nobody to tell for a while.
+        let is_calm = self.failover.is_resting() && self.shards.iter().all(|shard| shard.left.is_none());
+        let interval = if is_calm { HEARTBEAT_AT_REST } else { CHECK_INTERVAL };
+        let is_check_due = self.checked_at.is_none_or(|at| at + interval <= now);
         if is_check_due {
-            self.handback_check_due = now + CHECK_INTERVAL;
+            self.checked_at = Some(now);
             self.watch_missed_devices(now);
             let recorded = self.shards.iter().filter(|shard| {
                 shard.guard == Guard::Standbys

@@ -1,8 +1,8 @@
 //! Until when a request may write. That changes while it is under way, as the lease is renewed or put in doubt.
 
 use crate::Line;
-use feederwide_failover::Lease;
-use feederwide_model::{Epoch, Instant};
+use feederwide_model::Instant;
+use feederwide_model::timings::LEASE;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,6 +11,8 @@ use std::time::Duration;
 pub struct Permission {
     /// What has taken the place of the request's `until`.
     until: Arc<Mutex<Option<Instant>>>,
+    /// When the lease was confirmed, if that has been said. The end of a long lease does not tell.
+    confirmed_at: Arc<Mutex<Option<Instant>>>,
     /// Without standbys the lease may hang on one neighbour, whose death must not keep a commit from every device here.
     /// So it is enough to listen for as long as a live one would take to tell of a second copy.
     is_content_with_silence: bool,
@@ -30,6 +32,11 @@ impl Permission {
         *self.until.lock().expect("no holder panics") = Some(until);
     }
 
+    /// Says when the lease was last confirmed. Do so before the request is made, and before each [`set`](Self::set).
+    pub fn confirm(&self, at: Instant) {
+        *self.confirmed_at.lock().expect("no holder panics") = Some(at);
+    }
+
     /// Until when a request with this `until` may write.
     pub fn or(&self, until: Instant) -> Instant {
         self.until.lock().expect("no holder panics").unwrap_or(until)
@@ -37,7 +44,8 @@ impl Permission {
 
     /// Whether the lease of a request with this `until` has been confirmed by a question asked after `since`.
     pub fn is_confirmed(&self, since: Instant, until: Instant, now: Instant) -> bool {
-        Lease { epoch: Epoch(0), expires: self.or(until) }.confirmed_at() > since
+        (self.or(until) > since + LEASE
+            && self.confirmed_at.lock().expect("no holder panics").is_none_or(|at| at > since))
             || (self.is_content_with_silence && now >= since + Self::SILENCE)
     }
 

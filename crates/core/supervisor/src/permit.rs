@@ -68,11 +68,11 @@ impl Terms {
     }
 }
 
-/// A home and its standbys.
-const MOST_CANDIDATES: i32 = 4;
+/// A home and its first three standbys. Any further one shares the lengths below theirs, as a host with a short timer does.
+const RANKS_WITH_MARKS: i32 = 4;
 
 /// Each has two, so that every start changes the mark.
-const RANKED_MARKS: i32 = 2 * MOST_CANDIDATES;
+const RANKED_MARKS: i32 = 2 * RANKS_WITH_MARKS;
 
 /// Every length from this on belongs to one rank. A shorter timer cannot spare so many marks, and hosts share its lengths.
 const LEAST_RANKED_S: i32 = 23;
@@ -82,7 +82,8 @@ const HOME_MARK_S: i32 = 30;
 
 /// Whether no other host can choose the marks of one with this `rank`, whatever its timer is. That needs no word from it.
 pub(crate) fn has_own_marks(timing: DeviceTiming, rank: Option<usize>) -> bool {
-    rank.is_some() && timing.revert.as_secs() as i32 + 1 - RANKED_MARKS >= LEAST_RANKED_S
+    rank.is_some_and(|rank| (rank as i32) < RANKS_WITH_MARKS)
+        && timing.revert.as_secs() as i32 + 1 - RANKED_MARKS >= LEAST_RANKED_S
 }
 
 /// The mark for a device that has been `found` with this one. Marks count down from the revert time and start again: 30, 29, 28,
@@ -91,11 +92,12 @@ pub(crate) fn has_own_marks(timing: DeviceTiming, rank: Option<usize>) -> bool {
 /// A host with a `rank` takes only every fourth: 30 and 26 at the home, 29 and 25 at the first standby, and so on. So no
 /// other host ever brings its mark back, however long it is paused, unless that is below [`LEAST_RANKED_S`].
 pub(crate) fn mark_after(found: Claim, timing: DeviceTiming, rank: Option<usize>) -> Claim {
-    let revert_s = timing.revert.as_secs() as i32;
+    let longest_s = if rank >= Some(RANKS_WITH_MARKS as usize) { LEAST_RANKED_S - 1 } else { i32::MAX };
+    let revert_s = longest_s.min(timing.revert.as_secs() as i32);
     let rank = rank.filter(|_| revert_s >= LEAST_RANKED_S);
     let count = (revert_s / 6).max(rank.map_or(2, |_| RANKED_MARKS));
     let is_own =
-        |mark_s: &i32| rank.is_none_or(|rank| (mark_s + rank as i32 - HOME_MARK_S) % MOST_CANDIDATES == 0);
+        |mark_s: &i32| rank.is_none_or(|rank| (mark_s + rank as i32 - HOME_MARK_S) % RANKS_WITH_MARKS == 0);
     let marks = (revert_s + 1 - count..=revert_s).rev().filter(is_own);
     let marks = marks.map(|mark_s| Claim(mark_s.unsigned_abs()));
     marks.clone().find(|&mark| mark < found).or(marks.max()).unwrap_or(Claim(revert_s.unsigned_abs()))
@@ -167,7 +169,7 @@ mod tests {
 
     #[test]
     fn no_host_with_a_shorter_timer_chooses_a_mark_that_another_counts_as_its_own() {
-        let hosts = (4..100).flat_map(|revert_s| (0..4).map(move |rank| (revert_s, Some(rank))));
+        let hosts = (4..100).flat_map(|revert_s| (0..6).map(move |rank| (revert_s, Some(rank))));
         let mut ranks = std::collections::BTreeMap::new();
         for (revert_s, rank) in hosts.rev() {
             let timing = DeviceTiming { revert: Duration::from_secs(revert_s), ..Default::default() };

@@ -1,6 +1,6 @@
 //! Giving each host its groups, with standbys or only with witnesses.
 
-use crate::spread::groups_among;
+use crate::spread::{Plan, groups_among};
 use crate::{Division, Host};
 use anyhow::{Result, ensure};
 use feederwide_failover::Group;
@@ -16,16 +16,16 @@ impl Division<'_> {
             hosts >= least,
             "failover needs at least {least} hosts, so that a majority outlives one, not {hosts}"
         );
-        let mut groups = self.planned_groups();
+        let mut groups = self.planned_groups(Group::plan);
         keep_a_shard_from_each(&mut groups);
         Ok(self.with_groups(groups))
     }
 
-    /// The groups that a new fleet would get, by the numbers of their homes. A retired host has none.
-    pub(crate) fn planned_groups(&self) -> Vec<Group> {
+    /// The groups that this `plan` gives, by the numbers of their homes. A retired host has none.
+    pub(crate) fn planned_groups(&self, plan: Plan) -> Vec<Group> {
         let idle = Vec::from_iter((0..self.hosts.len()).filter(|&host| self.is_unsupplied(host)));
         let zones = Vec::from_iter(self.hosts.iter().map(|host| host.zone.clone()));
-        groups_among(self.case.network(), &self.host_of, &idle, &zones)
+        groups_among(self.case.network(), &self.host_of, &idle, &zones, plan)
     }
 
     /// The group of each host, or none at all in a fleet without standbys.
@@ -94,8 +94,7 @@ impl Division<'_> {
         }
         if !self.has_standbys() {
             let adjacent = BTreeSet::from_iter(candidates.values().flatten().copied());
-            let group =
-                |home, witnesses| Group { home, standbys: Vec::new(), witnesses, vacant: 0, refill: None };
+            let group = |home, witnesses| Group::new(home, Vec::new(), witnesses);
             let mut groups = vec![group(host, Vec::from_iter(adjacent.iter().copied()))];
             groups.extend(adjacent.iter().map(|&home| group(home, vec![host])));
             let plan = FailoverPlan { host, groups, shards, candidates, ..FailoverPlan::default() };

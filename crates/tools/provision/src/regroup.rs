@@ -11,7 +11,7 @@
 //! | the groups are planned afresh, first step | its new members join, and a claim needs all but a minority of either group: 10 of 13 | always: that holds a majority of the old group, and one of the new |
 //! | second step | its old members leave | once no host will run a bundle from before the first step |
 
-use feederwide_failover::{Group, Refill};
+use feederwide_failover::{Group, Refill, Term};
 use feederwide_model::HostId;
 
 /// Lets the members of a `planned` group for the same home take the vacant seats.
@@ -31,7 +31,8 @@ pub(crate) fn refill(group: &mut Group, planned: &Group) {
 
 /// The version between a `group` and the `next`. Its old standbys stay, and its vacant seats only raise its quorum.
 pub(crate) fn joint(group: &Group, next: &Group) -> Group {
-    let mut joint = Group { vacant: 0, ..group.clone() };
+    let term = if group.term == next.term { group.term } else { Term::Changing };
+    let mut joint = Group { vacant: 0, term, ..group.clone() };
     joint.witnesses.extend(next.members().filter(|&host| !group.includes(host)));
     let members = joint.seats();
     let quorum = members + 1 - group.quorums().to_gain.min(next.quorums().to_gain);

@@ -13,8 +13,11 @@ pub fn failover_groups(network: &Network, node_of: &[usize]) -> Vec<Group> {
 
 /// The same, given the zone of each node too. An empty name, or none, is no zone.
 pub fn failover_groups_in_zones(network: &Network, node_of: &[usize], zones: &[String]) -> Vec<Group> {
-    groups_among(network, node_of, &[], zones)
+    groups_among(network, node_of, &[], zones, Group::plan)
 }
+
+/// Makes groups of a list of hosts.
+pub(crate) type Plan = fn(&[HostId]) -> Vec<Group>;
 
 /// The same, with these further nodes, which have no bus.
 pub(crate) fn groups_among(
@@ -22,11 +25,12 @@ pub(crate) fn groups_among(
     node_of: &[usize],
     idle: &[usize],
     zones: &[String],
+    plan: Plan,
 ) -> Vec<Group> {
     let mut seen = BTreeSet::new();
     let nodes = largest_last(network).into_iter().map(|bus| node_of[bus]).chain(idle.iter().copied());
     let along_the_lines = nodes.filter(|&node| seen.insert(node));
-    let mut groups = Group::plan(&by_zone(along_the_lines, zones));
+    let mut groups = plan(&by_zone(along_the_lines, zones));
     groups.sort_by_key(|group| group.home);
     let hosts_of = |buses: &[usize]| BTreeSet::from_iter(buses.iter().map(|&node| HostId(node as u32)));
     let trees = Vec::from_iter(network.trees().iter().map(|tree| hosts_of(&node_of[tree.buses.clone()])));
@@ -131,7 +135,7 @@ mod tests {
 
     #[test]
     fn no_host_sees_a_whole_tree_although_zones_put_its_hosts_in_one_set() {
-        let mut groups = Group::plan(&Vec::from_iter((0..70).map(HostId)));
+        let mut groups = Group::plan_sevens(&Vec::from_iter((0..70).map(HostId)));
         let trees = [vec![0, 10, 30], vec![1, 21, 41, 61]]
             .map(|hosts| BTreeSet::from_iter(hosts.into_iter().map(HostId)));
         assert!(trees.iter().all(|tree| !seeing(&groups, tree).is_empty()));

@@ -12,7 +12,7 @@ use crate::{
     hosts_in, untimed,
 };
 use anyhow::{Context, Result, ensure};
-use feederwide_failover::Group;
+use feederwide_failover::{Group, Term};
 use feederwide_grid::Case;
 use feederwide_grid::transaction::Transaction;
 use feederwide_model::{BusId, Device, DeviceId, HostId, Site};
@@ -373,7 +373,7 @@ fn groups_after(division: &Division, old: &Shares, grouping: Grouping) -> Result
     ensure!(!is_replanned || !groups.is_empty(), "this fleet has no standbys, and so no groups");
     match grouping {
         Grouping::Begin if next.is_empty() => {
-            let mut planned = division.planned_groups();
+            let mut planned = division.planned_groups(Group::plan);
             keep_a_shard_from_each(&mut planned);
             next = replan::begin(&mut groups, planned);
         }
@@ -391,15 +391,11 @@ fn kept_groups(division: &Division, old: &Shares, are_retired_off: bool) -> Resu
     if kept.is_empty() {
         return Ok(Vec::new());
     }
-    let alone = |home| Group {
-        home: HostId(home as u32),
-        standbys: Vec::new(),
-        witnesses: Vec::new(),
-        vacant: 0,
-        refill: None,
-    };
+    let alone = |home| Group::new(HostId(home as u32), Vec::new(), Vec::new());
     let mut groups = Vec::from_iter((0..division.hosts.len()).map(alone));
-    let planned_groups = division.planned_groups();
+    // A fleet of release 0.4.0 can be rolled back until its groups are changed.
+    let is_short = kept.values().all(|group| group.term == Term::Short);
+    let planned_groups = division.planned_groups(if is_short { Group::plan_sevens } else { Group::plan });
     let least = Group::LEAST_HOSTS;
     ensure!(planned_groups.len() >= least, "a fleet with standbys must keep at least {least} hosts");
     for planned in planned_groups {

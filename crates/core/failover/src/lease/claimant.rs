@@ -4,10 +4,9 @@
 //! rounds, and the epoch that it chose in the first is still the highest. On slow paths the two rounds take longer
 //! than one term, and the claim is then kept alive by the first round's later grants.
 
-use super::{Claim, Grant, Lease, Process, Stage};
+use super::{Claim, Grant, Lease, LeaseTiming, Process, Stage};
 use crate::Quorums;
 use feederwide_model::{Epoch, HostId, Instant};
-use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Round {
@@ -22,12 +21,17 @@ pub(super) struct Claimant {
     epoch: Epoch,
     /// Each member's newest grant, the newest first. No stamp of the second round is older than one of the first.
     grants: Vec<(Round, Instant, HostId)>,
+    /// Until when each member's grants may be relied on, the latest first.
+    promises: Vec<(Instant, HostId)>,
+    timing: LeaseTiming,
     /// Each process that has granted it. One that first did so after the lease was won has the time of that.
     grantors: Vec<(Process, Option<Instant>)>,
     /// The latest round that a majority has granted.
     granted: Option<Round>,
     /// The newest stamp that a majority has granted, or else when the claim began.
     stamp: Instant,
+    /// When the claim is over, and with it any lease.
+    pub ends: Instant,
     /// When the first round began.
     began_at: Instant,
     /// When the second did.
@@ -35,22 +39,26 @@ pub(super) struct Claimant {
 }
 
 impl Claimant {
-    pub fn new(number: u32, epoch: Epoch, now: Instant) -> Self {
+    pub fn new(number: u32, epoch: Epoch, timing: LeaseTiming, now: Instant) -> Self {
         Self {
             number,
             epoch,
             grants: Vec::new(),
+            promises: Vec::new(),
+            timing,
             grantors: Vec::new(),
             granted: None,
             stamp: now,
+            ends: now + timing.lease,
             began_at: now,
             chosen_at: None,
         }
     }
 
-    pub fn claim(&self) -> Claim {
+    /// Only the second round asks for the long term.
+    pub fn claim(&self, wants_long: bool) -> Claim {
         let stage = if self.granted.is_some() { Stage::Chosen(self.epoch) } else { Stage::Asking };
-        Claim { number: self.number, stage }
+        Claim { number: self.number, stage, is_long: wants_long && self.granted.is_some() }
     }
 
     /// Takes a member's grant.
@@ -70,9 +78,15 @@ impl Claimant {
             None => self.grants.push(heard),
         }
         self.grants.sort_unstable_by(|a, b| b.cmp(a));
+        let until = grant.stamp + self.timing.of(grant.is_long).lease;
+        match self.promises.iter_mut().find(|(_, host)| *host == from.host) {
+            Some((known, _)) => *known = until.max(*known),
+            None => self.promises.push((until, from.host)),
+        }
+        self.promises.sort_unstable_by(|a, b| b.cmp(a));
         let quorum = if self.granted.is_none() { quorums.to_gain } else { quorums.to_keep };
         if let Some(&(round, stamp, _)) = self.grants.get(quorum - 1) {
-            (self.granted, self.stamp) = (Some(round), stamp);
+            (self.granted, self.stamp, self.ends) = (Some(round), stamp, self.promises[quorum - 1].0);
             self.chosen_at.get_or_insert(now);
         }
     }
@@ -80,6 +94,7 @@ impl Claimant {
     /// Forgets the grants of hosts that have left the group, so that no seat counts twice.
     pub fn count_only(&mut self, counts: impl Fn(HostId) -> bool) {
         self.grants.retain(|&(.., host)| counts(host));
+        self.promises.retain(|&(_, host)| counts(host));
     }
 
     /// A process that is new to a lease may have restarted and forgotten a successor, while this clock stood still. So it
@@ -101,51 +116,49 @@ impl Claimant {
     }
 
     /// The lease, if it has been won. It may have expired since.
-    pub fn lease(&self, term: Duration) -> Option<Lease> {
-        (self.granted == Some(Round::Second)).then(|| Lease { epoch: self.epoch, expires: self.ends(term) })
-    }
-
-    /// When the claim is over, and with it any lease.
-    pub fn ends(&self, term: Duration) -> Instant {
-        self.stamp + term
+    pub fn lease(&self) -> Option<Lease> {
+        let lease = Lease { epoch: self.epoch, expires: self.ends, confirmed_at: self.stamp };
+        (self.granted == Some(Round::Second)).then_some(lease)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::time::Duration;
 
     /// Hosts 0 and 1 grant both rounds before host 2 has answered, and host 1 then stops.
     #[test]
     #[should_panic(expected = "a majority grants it")]
     fn known_issue_a_new_lease_ends_with_a_member_that_stops_before_a_late_one_counts() {
         let (began, quorums) = (Instant::from_micros(60_000_000), Quorums { to_gain: 2, to_keep: 2 });
-        let (mut claimant, first) = (Claimant::new(1, Epoch(1), began), Some(Epoch(0)));
+        let (mut claimant, first) =
+            (Claimant::new(1, Epoch(1), LeaseTiming::STANDARD, began), Some(Epoch(0)));
         let won = [(0, 0, first), (1, 0, first), (0, 0, None), (1, 0, None)];
         for (host, after_ms, highest) in
             won.into_iter().chain([(2, 5, None), (0, 1000, None), (2, 1000, None)])
         {
             let (from, now) =
                 (Process { host: HostId(host), nonce: 0 }, began + Duration::from_millis(after_ms));
-            claimant.hear(from, Grant { number: 1, stamp: now, highest }, quorums, now);
+            claimant.hear(from, Grant { number: 1, stamp: now, highest, is_long: false }, quorums, now);
         }
-        assert!(claimant.ends(Duration::ZERO) > began, "a majority grants it");
+        assert!(claimant.stamp > began, "a majority grants it");
     }
 
     #[test]
     fn a_false_stamp_that_completes_the_majority_does_not_move_the_end_of_the_claim() {
         let (now, term) = (Instant::from_micros(60_000_000), Duration::from_secs(5));
-        let mut claimant = Claimant::new(1, Epoch(1), now);
+        let mut claimant = Claimant::new(1, Epoch(1), LeaseTiming::STANDARD, now);
         for highest in [Some(Epoch(0)), None] {
             for (host, stamp) in
                 [(0, now), (1, Instant::default()), (3, Instant::NEVER), (4, Instant::NEVER), (2, now)]
             {
                 let (from, quorums) =
                     (Process { host: HostId(host), nonce: 0 }, Quorums { to_gain: 2, to_keep: 2 });
-                claimant.hear(from, Grant { number: 1, stamp, highest }, quorums, now);
-                assert_eq!(claimant.ends(term), now + term);
+                claimant.hear(from, Grant { number: 1, stamp, highest, is_long: false }, quorums, now);
+                assert_eq!(claimant.ends, now + term);
             }
         }
-        assert!(claimant.lease(term).is_some());
+        assert!(claimant.lease().is_some());
     }
 }

@@ -1,6 +1,6 @@
 //! A member's promise to one claim at a time.
 
-use super::{Claim, Grant, Process, Stage};
+use super::{Claim, Grant, LeaseTiming, Process, Stage};
 use feederwide_model::{Epoch, Instant};
 use std::time::Duration;
 
@@ -13,13 +13,13 @@ pub(super) struct Grantor {
     highest: Epoch,
     /// The claim that chose it, if that was heard.
     highest_by: Option<(Process, u32)>,
-    term: Duration,
+    timing: LeaseTiming,
 }
 
 impl Grantor {
     /// A former process of this host may have granted a claim just before it died, so this one starts out bound.
-    pub fn new(term: Duration, now: Instant) -> Self {
-        Self { granted: None, bound_until: now + term, highest: Epoch::default(), highest_by: None, term }
+    pub fn new(timing: LeaseTiming, bound_until: Instant) -> Self {
+        Self { granted: None, bound_until, highest: Epoch::default(), highest_by: None, timing }
     }
 
     /// Takes a claim that left its sender at `stamp`. Returns whether that changes more than the stamp of the answer.
@@ -40,7 +40,7 @@ impl Grantor {
             (Some(_), Stage::Released) => self.bound_until.min(now),
             (Some((_, known, newest)), stage) if (stamp, stage) <= (newest, known.stage) => return false,
             (None, _) if now < self.bound_until => return false,
-            _ => now + self.term,
+            _ => self.bound_until.max(now + self.timing.of(claim.is_long).grant),
         };
         self.granted = Some((from, claim, stamp));
         before.is_none_or(|(_, known, _)| known.stage != claim.stage)
@@ -63,9 +63,10 @@ impl Grantor {
 
     /// The answer for `process`, if its claim is the one that is granted.
     pub fn answer(&self, process: Process) -> Option<Grant> {
-        let (_, Claim { number, stage }, stamp) = self.granted.filter(|granted| granted.0 == process)?;
+        let (_, Claim { number, stage, is_long }, stamp) =
+            self.granted.filter(|granted| granted.0 == process)?;
         let highest = (stage == Stage::Asking).then_some(self.highest);
-        (stage != Stage::Released).then_some(Grant { number, stamp, highest })
+        (stage != Stage::Released).then_some(Grant { number, stamp, highest, is_long })
     }
 
     pub fn bound_until(&self) -> Instant {

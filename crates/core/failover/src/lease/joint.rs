@@ -46,8 +46,8 @@ impl Joint {
             self.parts.iter_mut().flatten().for_each(|part| part.counts = true);
         }
         let counted = zip(&self.parts, leases).filter(|(part, _)| part.is_some_and(|part| part.counts));
-        let expires = counted.filter_map(|(_, lease)| Some((*lease)?.expires)).max()?;
-        Some(Lease { epoch: Epoch(self.gains), expires })
+        let last = counted.filter_map(|(_, lease)| *lease).max_by_key(|lease| lease.expires)?;
+        Some(Lease { epoch: Epoch(self.gains), ..last })
     }
 }
 
@@ -56,7 +56,11 @@ mod tests {
     use super::*;
 
     fn lease(epoch: u64, expires: u64) -> Option<Lease> {
-        Some(Lease { epoch: Epoch(epoch), expires: Instant::from_micros(expires) })
+        Some(Lease {
+            epoch: Epoch(epoch),
+            expires: Instant::from_micros(expires),
+            confirmed_at: Instant::default(),
+        })
     }
 
     /// In each step, each of two witnesses renews the lease that it gave, or gives a new one to either copy or to none.

@@ -4,7 +4,7 @@ use super::claimant::Claimant;
 use super::grantor::Grantor;
 use super::seating::Seating;
 use super::{Claim, Grant, Lease, LeaseTiming, Process, RefillNews, Stage};
-use crate::{Group, Quorums, Refill};
+use crate::{Group, Quorums, Refill, Term};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -24,18 +24,21 @@ pub struct Member {
     claims_made: u32,
     /// When this process last gave up a claim.
     released_at: Option<Instant>,
-    /// The other host that was last heard to hold the lease, or to be about to, and when.
-    rival: Option<(HostId, Instant)>,
+    /// The other host that was last heard to hold the lease, or to be about to, when, and for which term.
+    rival: Option<(HostId, Instant, LeaseTiming)>,
+    /// Whether its lease is to be renewed for the long term. Only a group with [`Term::Long`] heeds that.
+    pub wants_long: bool,
 }
 
 impl Member {
-    /// Starts a process, which neither grants nor claims for the first [`LeaseTiming::grant`].
+    /// Starts a process, which neither grants nor claims for the first [`Group::longest_grant`].
     pub fn new(own: Process, group: Group, timing: LeaseTiming, now: Instant) -> Self {
         assert!(group.includes(own.host), "host {} is not in the group of {}", own.host, group.home);
         assert!(timing.lease <= timing.grant, "a holder must not outlast its grants");
-        let (grantor, mut seating) = (Grantor::new(timing.grant, now), Seating::default());
+        let ready_at = now + group.longest_grant(timing);
+        let (grantor, mut seating) = (Grantor::new(timing, ready_at), Seating::default());
         if group.refill.is_some() {
-            seating.silent_until = now + timing.grant;
+            seating.silent_until = ready_at;
         }
         Self {
             own,
@@ -47,6 +50,7 @@ impl Member {
             claims_made: 0,
             released_at: None,
             rival: None,
+            wants_long: false,
         }
     }
 
@@ -59,7 +63,7 @@ impl Member {
     /// every majority of the others.
     pub fn regroup(&mut self, group: Group, now: Instant) {
         if group.refill != self.group.refill {
-            self.seating.silent_until = now + self.timing.grant;
+            self.seating.silent_until = now + self.group.longest_grant(self.timing);
         }
         if let Some(claimant) = &mut self.claimant {
             claimant.count_only(|host| self.seating.counts(host, &group));
@@ -96,7 +100,7 @@ impl Member {
 
     /// The lease, if this process holds it at `now`.
     pub fn lease(&self, now: Instant) -> Option<Lease> {
-        self.claimant.as_ref()?.lease(self.timing.lease).filter(|lease| now < lease.expires)
+        self.claimant.as_ref()?.lease().filter(|lease| now < lease.expires)
     }
 
     /// Whether a member's grants will count only after the next renewal.
@@ -106,15 +110,21 @@ impl Member {
 
     /// The host that holds the lease, as far as this one can tell.
     pub fn holder(&self, now: Instant) -> Option<HostId> {
-        let rival = self.rival.filter(|&(_, heard_at)| now < heard_at + self.timing.lease);
-        self.lease(now).map(|_| self.own.host).or(rival.map(|(host, _)| host))
+        let rival = self.rival.filter(|&(_, heard_at, timing)| now < heard_at + timing.lease);
+        self.lease(now).map(|_| self.own.host).or(rival.map(|(host, ..)| host))
     }
 
     /// What to tell the other members. A release is repeated for as long as any of them could still be bound.
     pub fn claim(&self, now: Instant) -> Option<Claim> {
-        let released = self.released_at.filter(|&released_at| now < released_at + self.timing.grant);
-        let release = released.map(|_| Claim { number: self.claims_made, stage: Stage::Released });
-        self.claimant.as_ref().map(Claimant::claim).or(release)
+        let released =
+            self.released_at.filter(|&released_at| now < released_at + self.group.longest_grant(self.timing));
+        let release =
+            released.map(|_| Claim { number: self.claims_made, stage: Stage::Released, is_long: false });
+        self.claimant.as_ref().map(|claimant| claimant.claim(self.asks_long())).or(release)
+    }
+
+    fn asks_long(&self) -> bool {
+        self.wants_long && self.group.term == Term::Long
     }
 
     /// Whether a claim is waiting for its first lease.
@@ -135,6 +145,7 @@ impl Member {
     /// Takes another host's claim, which left at `stamp` on that host's clock. Returns whether to answer at once.
     pub fn on_claim(&mut self, from: Process, claim: Claim, stamp: Instant, now: Instant) -> bool {
         let Some(their_rank) = self.group.rank_of(from.host) else { return false };
+        let claim = Claim { is_long: claim.is_long && self.group.term != Term::Short, ..claim };
         let is_better = match claim.stage {
             Stage::Asking => Some(their_rank) < self.group.rank_of(self.own.host),
             Stage::Chosen(_) => true,
@@ -142,14 +153,14 @@ impl Member {
         };
         match claim.stage {
             Stage::Asking => {}
-            Stage::Chosen(_) => self.rival = Some((from.host, now)),
-            Stage::Released => self.rival = self.rival.filter(|&(host, _)| host != from.host),
+            Stage::Chosen(_) => self.rival = Some((from.host, now, self.timing.of(claim.is_long))),
+            Stage::Released => self.rival = self.rival.filter(|&(host, ..)| host != from.host),
         }
         // Two claims in their first round could each keep the other from a majority. A higher epoch shows that this
         // host's lease is over, whatever its clock says.
         let yields =
             |own: Stage| if own == Stage::Asking { is_better } else { is_better && claim.stage > own };
-        if self.claimant.as_ref().is_some_and(|own| yields(own.claim().stage)) {
+        if self.claimant.as_ref().is_some_and(|own| yields(own.claim(false).stage)) {
             self.release(now);
         }
         self.grantor.hear(from, claim, stamp, now)
@@ -164,7 +175,7 @@ impl Member {
     /// Gives up the claim and any lease. The controllers must have stopped before the next message is sent.
     pub fn release(&mut self, now: Instant) {
         if let Some(claimant) = self.claimant.take() {
-            self.grantor.hear(self.own, Claim { stage: Stage::Released, ..claimant.claim() }, now, now);
+            self.grantor.hear(self.own, Claim { stage: Stage::Released, ..claimant.claim(false) }, now, now);
             self.released_at = Some(now);
         }
     }
@@ -182,7 +193,7 @@ impl Member {
 
     /// Ends a claim that is over, or begins one that is due. Returns when that could next happen.
     ///
-    /// `is_up` tells whether another host has been heard lately, and is past its own first [`LeaseTiming::grant`].
+    /// `is_up` tells whether another host has been heard lately, and is past its own first [`Group::longest_grant`].
     /// `fitness` is asked of candidates, this one included, and counts before their ranks. A new claim gets at least `least_epoch`.
     pub fn poll<Fitness: Ord>(
         &mut self,
@@ -198,14 +209,17 @@ impl Member {
                 return Some(due);
             }
             self.claims_made += 1;
-            self.claimant = Some(Claimant::new(self.claims_made, least_epoch, now));
+            let mut claimant = Claimant::new(self.claims_made, least_epoch, self.timing, now);
+            // The members' long grants run out at different times.
+            claimant.ends = now + self.timing.of(self.group.term != Term::Short).lease;
+            self.claimant = Some(claimant);
         }
         self.grant_to_self(now);
-        self.claimant.as_ref().map(|claimant| claimant.ends(self.timing.lease))
+        self.claimant.as_ref().map(|claimant| claimant.ends)
     }
 
     fn release_if_over(&mut self, now: Instant) {
-        if self.claimant.as_ref().is_some_and(|claimant| claimant.ends(self.timing.lease) <= now) {
+        if self.claimant.as_ref().is_some_and(|claimant| claimant.ends <= now) {
             self.release(now);
         }
     }
@@ -227,7 +241,7 @@ impl Member {
         let free_from = [
             Some(self.grantor.bound_until()),
             self.released_at.map(|released_at| released_at + self.timing.stagger),
-            self.rival.map(|(_, heard_at)| heard_at + self.timing.grant),
+            self.rival.map(|(_, heard_at, timing)| heard_at + timing.grant),
         ];
         let free_from = free_from.into_iter().flatten().max()?;
         if now < free_from {
@@ -236,13 +250,16 @@ impl Member {
         let place = |host| (Reverse(fitness(host)), self.group.rank_of(host));
         let preferred =
             self.group.candidates().filter(|&host| is_up(host) && place(host) < place(self.own.host));
-        let wait = self.timing.stagger * preferred.count() as u32;
+        // The candidates have last heard a holder that rested at quite different times.
+        let first = self.rival.map_or(self.timing.stagger, |(.., timing)| timing.stagger);
+        let wait =
+            (0..preferred.count()).map(|place| if place == 0 { first } else { self.timing.stagger }).sum();
         self.hears_quorum(is_up).then_some(free_from + wait)
     }
 
     fn grant_to_self(&mut self, now: Instant) {
         let Some(claimant) = &self.claimant else { return };
-        self.grantor.hear(self.own, claimant.claim(), now, now);
+        self.grantor.hear(self.own, claimant.claim(self.asks_long()), now, now);
         if let Some(grant) = self.grantor.answer(self.own) {
             self.count(self.own, grant, now);
         }

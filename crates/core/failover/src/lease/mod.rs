@@ -17,6 +17,9 @@
 //! matter. Nothing is saved: a member that restarts takes itself to be bound, to a claim that it has forgotten.
 //! Messages may be lost, repeated and reordered.
 //!
+//! **A long claim** asks for twice both times, so that a holder at rest can renew less often. Each grant says which term it is
+//! for, and no later claim shortens it. A member that restarts cannot know which it has granted, and so waits out the long one.
+//!
 //! **Epochs.** Each holder has a higher [`Epoch`] than the last, by which neighbours and devices tell them apart. A
 //! claim therefore takes two rounds. The first collects the highest epoch that a majority knows of. The second tells a
 //! majority the new one, and only grants of this second round count towards the lease.
@@ -49,14 +52,8 @@ pub struct Lease {
     pub epoch: Epoch,
     /// From this time on, on the holder's clock, the controllers must do nothing at all.
     pub expires: Instant,
-}
-
-impl Lease {
     /// When the newest claim that was granted left. No other lease had begun by then.
-    pub fn confirmed_at(self) -> Instant {
-        let term_us = LeaseTiming::STANDARD.lease.as_micros() as u64;
-        Instant::from_micros(self.expires.as_micros().saturating_sub(term_us))
-    }
+    pub confirmed_at: Instant,
 }
 
 /// How long things last. Every host of a fleet must use the same.
@@ -73,6 +70,18 @@ pub struct LeaseTiming {
 impl LeaseTiming {
     /// The lease outlasts the slowest round trip that links are specified for, 4 s, and the wait for the next renewal.
     pub const STANDARD: Self = Self { lease: LEASE, grant: GRANT, stagger: Duration::from_millis(2000) };
+
+    /// That of a claim or a grant that `is_long`, or is not. Doubling keeps every inequality between the two.
+    pub const fn of(self, is_long: bool) -> Self {
+        match is_long {
+            true => Self {
+                lease: self.lease.saturating_mul(2),
+                grant: self.grant.saturating_mul(2),
+                stagger: self.lease,
+            },
+            false => self,
+        }
+    }
 }
 
 /// One run of one host's process, from its start until it dies.
@@ -91,6 +100,8 @@ pub struct Claim {
     pub number: u32,
     /// How far it has come.
     pub stage: Stage,
+    /// Whether it asks for the long term.
+    pub is_long: bool,
 }
 
 /// How far a claim has come.
@@ -113,4 +124,6 @@ pub struct Grant {
     pub stamp: Instant,
     /// In the first round, the highest epoch that the member knows of.
     pub highest: Option<Epoch>,
+    /// Whether that stamp has the long term.
+    pub is_long: bool,
 }

@@ -148,6 +148,10 @@ impl Inbox {
         self.recent.drain(..self.recent.partition_point(|&(came, _)| came + RECENT <= now).max(surplus));
     }
 
+    pub fn has_recent(&self) -> bool {
+        !self.recent.is_empty()
+    }
+
     /// Takes out the fragments that have come lately.
     pub fn take_recent(&mut self) -> impl Iterator<Item = Fragment> + use<> {
         std::mem::take(&mut self.recent).into_iter().map(|(_, fragment)| fragment)

@@ -59,6 +59,10 @@ impl Outbox {
         !self.unsent.is_empty() && !self.is_window_full()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.fragments.is_empty()
+    }
+
     fn is_window_full(&self) -> bool {
         self.in_flight.len() >= WINDOW && self.overdue.back().map(|it| it.sent_at) > self.delivered_at
     }

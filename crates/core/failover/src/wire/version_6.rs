@@ -24,6 +24,11 @@ impl LeaseNews {
         self
     }
 
+    /// Whether it may have any.
+    pub fn has_remarks(&self) -> bool {
+        !self.remarks.is_empty() || !self.outbid.is_empty()
+    }
+
     /// Its remarks, whichever version it has come in.
     pub fn all_remarks(&self) -> impl Iterator<Item = Remark> {
         self.remarks.iter().copied().chain(Remark::all_in(&self.outbid))

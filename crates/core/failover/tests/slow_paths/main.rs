@@ -2,6 +2,7 @@
 
 mod cuts;
 mod handovers;
+mod rest;
 
 use feederwide_failover::{Action, Config, Copied, Failover, Forward, Group, Refill, sender_of};
 use feederwide_link::{Key, LinkKeys};

@@ -91,6 +91,10 @@ impl Extension {
         self.permission.or(until)
     }
 
+    pub(crate) fn confirm(&self, at: Instant) {
+        self.permission.confirm(at);
+    }
+
     pub(crate) fn set(&self, until: Instant) {
         self.permission.set(until);
     }

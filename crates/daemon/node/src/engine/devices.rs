@@ -165,6 +165,7 @@ impl Devices {
         let extension = Extension::new(self.has_standbys, host.serial_of(device))
             .under(host.restraint_of(device), asker.only_caps(), host.has_orders_back(asker.bus))
             .with(host.memo_of(device), host.is_record_old(asker.bus), host.last_time());
+        extension.confirm(host.long_leases_confirmed_at());
         running.request(device, request, extension.clone());
         if let Request::Write { change: Change::Bridge(_), holder, .. } = request {
             self.lent_ramps.insert(device, (asker, holder));
@@ -173,8 +174,11 @@ impl Devices {
     }
 
     /// Lets the request that a device has go on writing until then.
-    pub fn extend(&self, device: DeviceId, until: Instant) {
-        self.asked.get(&device).into_iter().for_each(|(.., extension)| extension.set(until));
+    pub fn extend(&self, device: DeviceId, until: Instant, host: &Host) {
+        if let Some((.., extension)) = self.asked.get(&device) {
+            extension.confirm(host.long_leases_confirmed_at());
+            extension.set(until);
+        }
     }
 
     /// Lets no request that a device has go on writing.

@@ -192,7 +192,7 @@ impl Engine {
             Output::Request { asker, device, request } => {
                 self.devices.request(asker, device, request, &self.host)
             }
-            Output::Extend { device, until, .. } => self.devices.extend(device, until),
+            Output::Extend { device, until, .. } => self.devices.extend(device, until, &self.host),
             Output::DeviceProblem(device, problem) => {
                 self.event_log.note_device(device, problem, clock::now())
             }

@@ -241,6 +241,7 @@ impl Machine {
             unit.timing = self.config.settings.devices.expect("only a host with a driver asks");
         }
         let (permission, port) = (Permission::new(self.world.has_standbys), visits.port.clone());
+        permission.confirm(process.host.long_leases_confirmed_at());
         let work = Box::pin(visits.answer(request, permission.clone()));
         drivers.jobs_begun += 1;
         let job = Job { number: drivers.jobs_begun, asker, device, request, permission, port, work };
@@ -249,7 +250,9 @@ impl Machine {
     }
 
     pub(super) fn extend(&mut self, asker: Asker, until: Instant) {
-        if let Some(job) = self.process.as_mut().and_then(|process| process.drivers.job(asker)) {
+        let Some(process) = &mut self.process else { return };
+        if let Some(job) = process.drivers.job(asker) {
+            job.permission.confirm(process.host.long_leases_confirmed_at());
             job.permission.set(until);
         }
     }
