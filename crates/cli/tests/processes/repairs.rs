@@ -42,6 +42,21 @@ fn each_tree_that_loses_a_device_gets_a_session_of_its_own_before_the_next_perio
     assert_says(&service.get("/metrics"), "feederwide_service_buses 6");
 }
 
+/// The service asks every host 5 s after a session, and again 30 s later.
+#[test]
+fn a_fleet_that_returns_from_a_blackout_gets_a_session_before_the_next_round_of_questions() {
+    let bench = Bench::new(3);
+    let (host, _inverters, service) = served(&bench);
+    let next_round = std::time::Instant::now() + Duration::from_secs(35);
+    host.kill();
+    // The devices' timers run out meanwhile.
+    std::thread::sleep(Duration::from_secs(14));
+    host.start();
+    wait_until("another session is issued", || service.sessions().len() == 2);
+    assert!(std::time::Instant::now() < next_round);
+    wait_until("it is applied", || service.sessions()[0]["outcome"] == "applied");
+}
+
 #[test]
 fn a_session_that_is_published_by_hand_stands_for_the_rest_of_the_period() {
     let bench = Bench::new(3);
