@@ -109,6 +109,7 @@ class Problem:
 
     def __init__(self, network, forecast, left_out):
         self.net, self.energy_price, self.loss_price = network, forecast["energy_price"], forecast["loss_price"]
+        self.loss_price = max(self.loss_price, min(10, abs(self.energy_price)) - self.energy_price)  # docs/study/case-format.md
         self.loads = [row for row in forecast["rows"] if "device" not in row and row["bus"] in network.index]
         self.total_load = sum(row["p_kw"] for row in self.loads) / 1e3
         ranges = {row["device"]: (row["p_kw"], row["p_min_kw"], row["p_max_kw"]) for row in forecast["rows"] if "device" in row}

@@ -208,7 +208,7 @@ def test_each_tree_of_a_forest_on_real_processes_can_be_chosen(command, visit, t
 def test_an_unproved_session_is_marked_with_its_gap(command, visit, tmp_path):
     case, record = tmp_path / "case", tmp_path / "record"
     command("generate", case, "--buses", "30", "--depth", "5", "--sessions", "1")
-    (case / "sessions.csv").write_text("session,energy_price,loss_price\n1,-200,0\n")
+    (case / "sessions.csv").write_text("session,energy_price,loss_price\n1,200,-190\n")
     command("sim", case, "--out", record, "--safe-but-unproved")
     command("report", case, record)
     page = visit(record, 1)

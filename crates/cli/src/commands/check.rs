@@ -65,7 +65,7 @@ pub fn run(args: &Args) -> anyhow::Result<Exit> {
         eprintln!("\nwarning: {UNBALANCED_ADVICE}");
     }
     warn_of(case.unrated_reactances());
-    paid_losses::warn(&case)?;
+    paid_losses::warn(&case);
     Ok(Exit::Success)
 }
 

@@ -105,6 +105,9 @@ pub fn run(args: &Args) -> Result<Exit> {
         eprintln!("warning: {error:#}");
     }
     say!("Session {} is issued at {}.", args.session, forecast.issued_unix_s.unwrap_or_default())?;
+    if let Some(used) = forecast.loss_price_used().filter(|used| *used != args.loss_price) {
+        say!("Its loss price is raised to {used}, so that wasting power in the lines does not pay.")?;
+    }
     let outcomes = route.deliver(&fleet, &batches, Duration::from_secs(args.wait_s.into()));
     or_forget(memory.note(&forecast, outcomes.as_ref().map_or(&[], |outcomes| &outcomes[0])));
     let outcomes = outcomes?;

@@ -29,15 +29,16 @@ fn with_unrated_reactance() -> Bench {
 }
 
 #[test]
-fn check_foresees_a_session_in_which_wasting_power_pays() {
+fn check_and_solve_show_a_loss_price_that_is_raised() {
     let bench = with_unrated_reactance();
-    assert!(!bench.succeed("check case").contains("losses are free or earn money"));
+    assert!(!bench.succeed("check case").contains("is raised"));
     bench.edit("case/sessions.csv", |text| {
         let numbers = text.lines().skip(1).filter_map(|row| row.split(',').next());
         numbers
             .fold("session,energy_price,loss_price\n".to_owned(), |rows, session| rows + session + ",-20,0\n")
     });
-    assert_says(&bench.succeed("check case"), "Its relaxation is inexact");
+    assert_says(&bench.succeed("check case"), "such as 1, to 30");
+    assert_says(&bench.succeed("solve case --format json"), "\"loss_price\": 30.0");
 }
 
 #[test]

@@ -64,8 +64,8 @@ fn a_standby_drives_the_devices_at_the_dead_hosts_plant_and_all_the_logbooks_mer
 #[test]
 fn a_session_that_is_safe_but_unproved_is_marked_on_every_host() {
     let bench = Bench::new(1);
-    // Losses that earn money make the relaxation inexact.
-    bench.write("case/sessions.csv", "session,energy_price,loss_price\n1,-200,0\n");
+    // Losses that are nearly free make the relaxation inexact.
+    bench.write("case/sessions.csv", "session,energy_price,loss_price\n1,200,-190\n");
     let hosts = bench.fleet(2, "--links lan --safe-but-unproved");
     run_session(&hosts, 1);
     for host in &hosts {

@@ -30,6 +30,9 @@ pub struct Status {
     /// The session that it is solving, and the table that its tree has for that.
     #[serde(skip)]
     pub edition: Option<(SessionId, Edition)>,
+    /// The further price of losses in that session, [as it is used](feederwide_model::loss_price_used).
+    #[serde(default)]
+    pub loss_price: Option<f64>,
     /// Whether it is solving on a provisional forecast, because the real one has not come.
     pub is_provisional: bool,
     /// How far that session has come.
@@ -116,6 +119,7 @@ impl Status {
             forecast: session.number(),
             forecast_ids: (session, SessionId(0)),
             edition: None,
+            loss_price: None,
             provisional_forecast: Session(0),
             is_provisional: false,
             phase: Phase::InDoubt,

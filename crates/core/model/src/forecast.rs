@@ -1,6 +1,6 @@
 //! What a bus is told about one session.
 
-use crate::{Connection, Device, Session};
+use crate::{Connection, Device, Session, tolerance};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -45,6 +45,16 @@ impl PhaseLoad {
     }
 }
 
+/// The further price of losses in a session that is given these prices. It is raised if a lost MWh would otherwise cost less
+/// than [`tolerance::LEAST_COST_SCALE_PER_MWH`], and less than the size of the energy price. So one of the two must be negative.
+///
+/// Where losses earn money, the cheapest setpoints waste power in the lines. Nobody wants those, and no bound proves any others.
+/// Whatever makes a [`Forecast`] calls this, and a second call changes nothing.
+pub fn loss_price_used(energy_price: f64, loss_price: f64) -> f64 {
+    let least = tolerance::LEAST_COST_SCALE_PER_MWH.min(energy_price.abs()) - energy_price;
+    if loss_price < least { least } else { loss_price }
+}
+
 /// One bus's share of a session's forecast.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Forecast {
@@ -52,7 +62,7 @@ pub struct Forecast {
     pub session: Session,
     /// The price of energy drawn from the source.
     pub energy_price: f64,
-    /// The further price of energy lost in lines.
+    /// The further price of energy lost in lines, [as it is used](loss_price_used).
     pub loss_price: f64,
     /// The bus's fixed consumption.
     pub load: Power,

@@ -23,7 +23,7 @@ pub const DEVICE_MW: f64 = 1e-6;
 /// is a share of [`cost_scale`].
 pub const COST_SHARE: f64 = 0.01;
 
-/// The least cost scale, per MWh of fixed load.
+/// The least cost scale, per MWh of fixed load. A negative price takes the [cost of a lost MWh](crate::loss_price_used) no lower.
 pub const LEAST_COST_SCALE_PER_MWH: f64 = 10.0;
 
 /// What the gap of an unproved cost is measured against, for a tree with this optimum and this total fixed load.

@@ -21,7 +21,7 @@ pub use sessions::{OptimalSetpoint, OptimumRow, SolveError, solve_sessions};
 
 use feederwide_grid::{Assessment, Problem};
 use feederwide_model::{Power, Violation, tolerance};
-use relaxation::{greatest_sizes, natural_sizes, relaxation, roomy_sizes};
+use relaxation::{natural_sizes, relaxation, roomy_sizes};
 
 /// The best that the relaxation allows.
 #[derive(Clone, Debug, PartialEq)]
@@ -56,7 +56,6 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
         return unbalanced::optimum(problem);
     }
     let sizes = natural_sizes(problem);
-    let price_of_losses = problem.energy_price() + problem.loss_price();
     // Badly scaled, the solver stalls or stops short of the optimum. The lower answer is the stricter yardstick.
     let again = |before: Answer, sizes: &[f64]| match before {
         Err(_) => solve(problem, sizes),
@@ -68,17 +67,15 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
     };
     let seems_exact = |answer: &Answer| matches!(answer, Ok(Some((Optimum { is_exact: true, .. }, _))));
     let mut answer = solve(problem, &sizes);
-    if !seems_exact(&answer) || price_of_losses <= 0.0 {
+    if !seems_exact(&answer) || problem.energy_price() + problem.loss_price() == 0.0 {
         answer = again(answer, &roomy_sizes(problem, sizes[0]));
     }
-    if sizes[0] < LIGHT_TREE_MVA && (answer.is_err() || seems_exact(&answer) && price_of_losses < 0.0) {
+    if sizes[0] < LIGHT_TREE_MVA && answer.is_err() {
         answer = again(answer, &roomy_sizes(problem, LIGHT_TREE_MVA));
     }
     // Invented currents may be far from any of those sizes, and the cost is then only an estimate.
     let Some((found, found_sizes)) = answer? else { return Ok(None) };
-    let found = if found.is_exact { found } else { well_scaled(problem, found_sizes).unwrap_or(found) };
-    let greatest = (price_of_losses < 0.0).then(|| well_scaled(problem, greatest_sizes(problem))).flatten();
-    Ok(greatest.filter(|other| problem.cost_gap(found.cost, other.cost) > 1e-5).or(Some(found)))
+    Ok(Some(if found.is_exact { found } else { well_scaled(problem, found_sizes).unwrap_or(found) }))
 }
 
 /// Solves again at the sizes of each answer's own flows, until it has found one whose flows are of the sizes that it was given.

@@ -12,7 +12,7 @@
 
 use crate::conic::{Affine, Program, Variable};
 use feederwide_grid::Problem;
-use feederwide_model::{Leg, Limit, LimitCost, Line, Power, Site};
+use feederwide_model::{Leg, Limit, LimitCost, Line, Power};
 
 /// The scale of a line that feeds nothing, in MVA.
 const LEAST_SIZE: f64 = 1e-4;
@@ -82,17 +82,6 @@ pub fn roomy_sizes(problem: &Problem, handled_mva: f64) -> Vec<f64> {
     for (bus, _, line) in problem.lines() {
         let wasteful = (0.1 * handled_mva / line.r_pu.hypot(line.x_pu)).sqrt().min(1e3 * handled_mva);
         sizes[bus] = sizes[bus].max(line.i_max_pu.map_or(wasteful, |i_max| i_max.min(wasteful)));
-    }
-    sizes
-}
-
-/// Sizes for losses that earn money: up to a line's limit, or until its current alone takes up the band of voltage.
-pub fn greatest_sizes(problem: &Problem) -> Vec<f64> {
-    let mut sizes = natural_sizes(problem);
-    for (bus, _, line) in problem.lines().filter(|(.., line)| line.r_pu > 0.0) {
-        let Site { v_min_pu, v_max_pu, .. } = problem.sites()[bus];
-        let most = (v_max_pu.powi(2) - v_min_pu.powi(2)).sqrt() / line.r_pu.hypot(line.x_pu);
-        sizes[bus] = sizes[bus].max(line.i_max_pu.map_or(most, |i_max| i_max.min(most)));
     }
     sizes
 }

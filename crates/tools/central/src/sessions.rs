@@ -24,6 +24,8 @@ pub struct OptimumRow {
     pub binding: String,
     /// The least cost an hour.
     pub cost: Option<f64>,
+    /// The further price of losses in that cost, which is raised from the case's where they would earn money.
+    pub loss_price: f64,
     /// How long it took to solve.
     pub solve_s: f64,
     /// The limit that cannot be kept, and where: if there is no optimum, or if with best effort the optimum exceeds any.
@@ -114,6 +116,7 @@ fn solve(problem: &Problem, source: BusId, session: Session) -> Result<Solved, S
         exact: optimum.as_ref().is_some_and(|optimum| optimum.is_exact),
         binding: optimum.iter().flat_map(|optimum| optimum.physical.binding()).collect::<Vec<_>>().join("+"),
         cost: optimum.as_ref().map(|optimum| optimum.cost),
+        loss_price: problem.loss_price(),
         solve_s: started.elapsed().as_secs_f64(),
         reason: match &optimum {
             None => Some(why_infeasible(problem)),

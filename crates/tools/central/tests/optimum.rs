@@ -81,26 +81,20 @@ fn the_unit_of_money_does_not_matter() {
 }
 
 #[test]
-fn losses_that_earn_money_are_invented_far_beyond_a_lines_natural_flow() {
-    // Each MW lost earns 1. The current is limited only by the voltage: r² l = 1 - 0.95² + 2 r p.
-    let r_pu = 1e-4;
-    let optimum = one_line(Line { r_pu, ..RESISTIVE }, 0.0, -61.0).unwrap();
-    assert!((optimum.cost + (0.0975 + 2.0 * r_pu) / r_pu).abs() < 0.1, "{}", optimum.cost);
-    assert!(!optimum.is_exact);
-}
-
-#[test]
-fn losses_that_earn_money_are_invented_in_a_tree_without_any_load() {
+fn losses_never_earn_money() {
     let line = Line { r_pu: 0.005, x_pu: 0.004, i_max_pu: None };
     let far = BusSpec::new(BusId(1), Some((BusId(0), line)), 0.9, 1.1);
     let network = Network::new(vec![BusSpec::new(BusId(0), None, 1.0, 1.0), far]).unwrap();
-    for earned in [0.005, 0.1, 2.0, 40.0] {
-        let (energy_price, loads) = (-1.0 - earned, vec![Power::default(); 2]);
-        let conditions = Conditions { energy_price, loss_price: 1.0, loads, ..Conditions::default() };
-        let optimum = optimum(&Problem::new(&network, &network.trees()[0], &conditions)).unwrap().unwrap();
-        // |z|² l = 1 - 0.9².
-        let expected = -earned * 0.005 * 0.19 / 41e-6;
-        assert!(!optimum.is_exact && (optimum.cost / expected - 1.0).abs() < 1e-3, "{optimum:?}");
+    let prices = [(-1000.0, 50.0, 10.0), (-45.0, 50.0, 10.0), (-2.0, 0.0, 2.0), (60.0, -61.0, 10.0)];
+    let unchanged = [(-20.0, 50.0, 30.0), (0.06, 0.05, 0.11), (3.0, 0.0, 3.0)];
+    for (energy_price, loss_price, of_a_lost_mwh) in prices.into_iter().chain(unchanged) {
+        let loads = vec![Power::default(), Power { p: 2.0, q: 0.0 }];
+        let conditions = Conditions { energy_price, loss_price, loads, ..Conditions::default() };
+        let problem = Problem::new(&network, &network.trees()[0], &conditions);
+        let (found, losses_mw) =
+            (optimum(&problem).unwrap().unwrap(), problem.power_flow(&[]).unwrap().losses_mw);
+        let paid = (found.cost - 2.0 * energy_price) / losses_mw;
+        assert!(found.is_exact && (paid / of_a_lost_mwh - 1.0).abs() < 1e-2, "{energy_price}: {paid}");
     }
 }
 
@@ -116,27 +110,6 @@ fn a_range_that_is_far_wider_than_its_circle_stalls_nothing() {
         Conditions { energy_price: 60.0, loss_price: 50.0, loads, ranges, ..Conditions::default() };
     let found = optimum(&Problem::new(&network, &network.trees()[0], &conditions)).unwrap().unwrap();
     assert!(found.is_exact && (found.cost - 3.0).abs() < 0.01, "{found:?}");
-}
-
-#[test]
-fn losses_that_earn_money_are_found_whatever_the_impedance() {
-    let mut wrong = Vec::new();
-    for (r_pu, x_share) in (0..16).flat_map(|n| [0.0, 0.3, 1.0, 8.0].map(|x| (0.4f64.powi(n), x))) {
-        let line = Line { r_pu, x_pu: x_share * r_pu, i_max_pu: None };
-        let far = BusSpec::new(BusId(1), Some((BusId(0), line)), 0.9, 1.1);
-        let network = Network::new(vec![BusSpec::new(BusId(0), None, 1.0, 1.0), far]).unwrap();
-        for earned in [0.005, 0.1, 2.0, 40.0] {
-            let (energy_price, loads) = (-1.0 - earned, vec![Power::default(); 2]);
-            let conditions = Conditions { energy_price, loss_price: 1.0, loads, ..Conditions::default() };
-            let found = optimum(&Problem::new(&network, &network.trees()[0], &conditions));
-            let expected = -earned * 0.19 / (r_pu * (1.0 + x_share * x_share));
-            let share = found.ok().flatten().map(|found| found.cost / expected);
-            wrong.extend(
-                share.is_none_or(|share| (share - 1.0).abs() > 1e-3).then_some((line, earned, share)),
-            );
-        }
-    }
-    assert_eq!(wrong, []);
 }
 
 #[test]

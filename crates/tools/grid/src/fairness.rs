@@ -115,7 +115,8 @@ impl Losses {
             ))
         };
         let plants = Vec::from_iter(case.network().devices().iter().enumerate().filter_map(plant));
-        let (price, price_of_losses) = (forecast.energy_price, forecast.energy_price + forecast.loss_price);
+        let (price, price_of_losses) =
+            (forecast.energy_price, forecast.energy_price + forecast.loss_price_used());
         // What a plant asks for the first of its sun that it gives up, and for the last.
         let own_prices = |index: usize| {
             let (device, range) = (case.network().devices()[index].1, forecast.ranges[index]);

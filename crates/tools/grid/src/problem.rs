@@ -236,7 +236,7 @@ impl<'a> Problem<'a> {
 
     /// The further price of energy lost in lines.
     pub fn loss_price(&self) -> f64 {
-        self.conditions.loss_price
+        self.conditions.loss_price_used()
     }
 
     /// The solar power available, which is paid for whether it is taken or not.

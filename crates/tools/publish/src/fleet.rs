@@ -199,8 +199,9 @@ impl Fleet {
 
     /// Gives each host the rows of its buses, and the fingerprints of their trees. It is an error if a host would not read so much.
     pub fn cut(&self, whole: &Submission) -> Result<Batch> {
-        let &Submission { session, issued_unix_s, energy_price, loss_price, jump_factor, jump_ratio, .. } =
-            whole;
+        let &Submission { session, issued_unix_s, energy_price, jump_factor, jump_ratio, .. } = whole;
+        // A host of release 0.4.0 takes the price as it is given, and must have the same as the others.
+        let loss_price = whole.loss_price_used();
         let topic = if whole.kind() == ForecastKind::Real { Topic::Forecast } else { Topic::Provisional };
         let mut rows_of = HashMap::<BusId, Vec<Row>>::new();
         whole.rows.iter().for_each(|row| rows_of.entry(row.bus).or_default().push(*row));

@@ -1,7 +1,6 @@
 //! Foresees the sessions whose cost may not be proved, because wasting power pays.
 
-use feederwide_central::{Optimum, optimum, solve_sessions};
-use feederwide_grid::progress::UNWATCHED;
+use feederwide_central::{Optimum, optimum};
 use feederwide_grid::{Case, Problem};
 use feederwide_model::{Device, DeviceKind, Limit, Session, tolerance};
 
@@ -13,26 +12,22 @@ Its relaxation is inexact: it wastes power that no real line would, so safe setp
 const NOT_CONVEX: &str =
     "The problem is then hardly convex, and an unbalanced tree often finds no bound on its cost.";
 
-/// Only the worst session of each kind is solved, since a case may have thousands.
-pub fn warn(case: &Case) -> anyhow::Result<()> {
-    warn_of_prices(case)?;
+/// Only the worst session is solved, since a case may have thousands.
+pub fn warn(case: &Case) {
+    note_raised_prices(case);
     warn_of_curtailment(case);
-    Ok(())
 }
 
-fn warn_of_prices(case: &Case) -> anyhow::Result<()> {
-    let price =
-        |session: &Session| case.conditions(*session).energy_price + case.conditions(*session).loss_price;
-    let paid = Vec::from_iter(case.sessions().filter(|session| price(session) <= 0.0));
-    let Some(&worst) = paid.iter().min_by(|a, b| price(a).total_cmp(&price(b))) else { return Ok(()) };
-    eprintln!("\nwarning: sessions in which losses are free or earn money: {}, such as {worst}", paid.len());
-    if case.network().is_unbalanced() {
-        eprintln!("{NOT_CONVEX}");
-    } else if solve_sessions(case, Some(worst), UNWATCHED)?.0.iter().any(|row| row.feasible && !row.exact) {
-        eprintln!("{INEXACT}");
+fn note_raised_prices(case: &Case) {
+    let used = |session: Session| case.conditions(session).loss_price_used();
+    let raised = Vec::from_iter(case.sessions().filter(|&at| used(at) != case.conditions(at).loss_price));
+    if let Some(&first) = raised.first() {
+        eprintln!(
+            "\nnote: sessions whose `loss_price` is raised, so that wasting power does not pay: {}, such as {first}, to {}",
+            raised.len(),
+            used(first)
+        );
     }
-    eprintln!("Keep `energy_price` + `loss_price` well above 0, or allow the policy `safe_but_unproved`.");
-    Ok(())
 }
 
 /// Behind a bound on export, a MWh that is lost in the lines costs `loss_price`, and saves curtailing one.

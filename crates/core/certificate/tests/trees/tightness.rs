@@ -115,12 +115,10 @@ fn a_tree_that_costs_nothing_is_certified() {
 }
 
 #[test]
-fn profitable_losses_are_reported_as_inexact() {
+fn a_negative_energy_price_leaves_the_relaxation_exact_and_the_cost_proved() {
     let mut case = reference_like(1);
-    let feasible = optimum(&case).unwrap().unwrap().setpoints;
     let conditions = case.conditions_mut(SESSION);
     (conditions.energy_price, conditions.loss_price) = (-200.0, 0.0);
-    let tree = FrozenTree::exact(case, feasible).unwrap();
-    assert!(!optimum(&tree.case).unwrap().unwrap().is_exact);
-    tree.buses().for_each(|centre| assert!(matches!(tree.conclude(centre), Err(Obstacle::Inexact { .. }))));
+    assert!(optimum(&case).unwrap().unwrap().is_exact);
+    FrozenTree::solved(case, 400).assert_obstacle(None);
 }

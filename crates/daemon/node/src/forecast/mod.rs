@@ -136,6 +136,11 @@ impl Submission {
         if has_prices { ForecastKind::Real } else { ForecastKind::Provisional }
     }
 
+    /// The further price of losses that its session is solved with, if it has prices.
+    pub fn loss_price_used(&self) -> Option<f64> {
+        Some(feederwide_model::loss_price_used(self.energy_price?, self.loss_price?))
+    }
+
     /// Leaves no real power to those of these `batteries` whose rows have no reading, since each may be full or empty. Returns them.
     pub fn idle_unread(&mut self, batteries: &BTreeSet<DeviceId>) -> Vec<DeviceId> {
         let idle = |row: &mut Row| {

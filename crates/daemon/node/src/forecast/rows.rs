@@ -262,7 +262,7 @@ impl<'a> Draft<'a> {
         Ok(Forecast {
             session: submission.session,
             energy_price: submission.energy_price.unwrap_or_default(),
-            loss_price: submission.loss_price.unwrap_or_default(),
+            loss_price: submission.loss_price_used().unwrap_or_default(),
             load,
             ranges: ranges.collect::<Result<_>>()?,
             costs: self.costs,

@@ -91,6 +91,7 @@ pub(super) fn health_of(bus: &BusStatus) -> Value {
         "forecast": bus.forecast,
         "provisional_forecast": bus.provisional_forecast,
         "is_provisional": bus.is_provisional,
+        "loss_price": bus.loss_price,
         "phase": bus.phase,
         "is_centre": bus.is_centre,
         "tree": bus.tree,

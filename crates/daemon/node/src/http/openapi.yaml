@@ -563,6 +563,7 @@ components:
         proof_void: { type: [string, "null"], description: "Why the newest proof does not describe what its devices do." }
         reason: { type: [string, "null"], description: "Why the session failed, or what is holding it up." }
         cause: { oneOf: [{ $ref: "#/components/schemas/Cause" }, { type: "null" }] }
+        loss_price: { type: [number, "null"], description: "The further price of losses that its session uses. It is above the forecast's where losses would earn money, or nearly." }
         clock_error_s: { type: [number, "null"], description: "As for the node, by this bus's tree." }
         corrupt_records: { type: integer }
         wire_version: { type: [integer, "null"], description: "The newest that every host of its tree speaks, once it has caught up." }

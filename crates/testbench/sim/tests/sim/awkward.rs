@@ -76,13 +76,13 @@ fn an_infeasible_session_does_not_spoil_a_deep_tree_through_its_scenarios() {
     assert_eq!(endings(&case, &Options::default())[3..], [Failed, Applied]);
 }
 
-/// Both networks have lines so weak that the solver drives them towards voltage collapse when losses pay.
+/// Both networks have lines so weak that the solver drives them towards voltage collapse when losses pay, as cheap ones do behind a limit.
 #[test]
 fn a_session_in_which_losses_pay_fails_and_does_not_spoil_the_next() {
     for seed in [2, 9] {
         let case =
             generate(&Recipe { buses: 60, depth: 12, sessions: 3, seed, ..Recipe::default() }).unwrap();
-        let case = changed(case, [2], |second| (second.energy_price, second.loss_price) = (-60.0, 0.0));
+        let case = changed(case, [2], |second| (second.energy_price, second.loss_price) = (200.0, -190.0));
         assert_eq!(endings(&case, &Options::default())[1..], [Failed, Applied]);
     }
 }

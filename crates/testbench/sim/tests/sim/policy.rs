@@ -8,9 +8,9 @@ use feederwide_record::{Allowances, Record, verify};
 use feederwide_sim::Verdict::{Applied, Failed};
 use feederwide_sim::{Faults, Options, Outcome, Summary, Trial, small_scenario, strained};
 
-/// Its second and fourth sessions are inexact, since losses earn money in them.
+/// Its second and fourth sessions are inexact, since losses are nearly free in them, and so earn money behind a limit that binds.
 fn partly_inexact() -> Case {
-    changed(sunny(40, 8, 5), [2, 4], |session| (session.energy_price, session.loss_price) = (-200.0, 0.0))
+    changed(sunny(40, 8, 5), [2, 4], |session| (session.energy_price, session.loss_price) = (200.0, -190.0))
 }
 
 #[test]

@@ -57,7 +57,6 @@ pub struct Bus {
     admittance: DMatrix<f64>,
     /// The second derivatives of the cost of the losses, in the voltages and in the currents.
     loss_curvatures: [DMatrix<f64>; 2],
-    do_losses_cost: bool,
     voltage: DVector<f64>,
     current: DVector<f64>,
     prices: DVector<f64>,
@@ -106,7 +105,6 @@ impl Bus {
             injection_slopes: vec![Matrix2::zeros(); legs.all.len()],
             loss_curvatures: [(&admittance, energy_price), (&impedance, energy_price + loss_price)]
                 .map(|(matrix, price)| (matrix + matrix.transpose()) * price),
-            do_losses_cost: energy_price + loss_price > 0.0,
             voltage: rectangular::vector(&state.voltage),
             current: rectangular::vector(&state.current),
             prices: DVector::zeros(size),
@@ -176,9 +174,7 @@ impl Bus {
         series.view_mut((0, half), (half, half)).copy_from(&self.impedance);
         series.view_mut((half, 0), (half, half)).tr_copy_from(&self.impedance);
         series.neg_mut();
-        if self.do_losses_cost {
-            series.view_mut((half, half), (half, half)).copy_from(&self.loss_curvatures[1]);
-        }
+        series.view_mut((half, half), (half, half)).copy_from(&self.loss_curvatures[1]);
         for (place, bound) in &self.current_bounds {
             place.after(half).add_block(place.after(half), series, bound.hessian());
         }

@@ -65,7 +65,7 @@ const PROVISIONAL: &str = "provisional.csv";
 pub struct Conditions {
     /// The price of energy drawn from a source.
     pub energy_price: f64,
-    /// The further price of energy lost in lines.
+    /// The further price of energy lost in lines, as it is given. [Another](Self::loss_price_used) may be used.
     pub loss_price: f64,
     /// The fixed consumption, by bus index.
     pub loads: Vec<Power>,
@@ -86,6 +86,11 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// The further price of losses that the session is solved and judged with.
+    pub fn loss_price_used(&self) -> f64 {
+        feederwide_model::loss_price_used(self.energy_price, self.loss_price)
+    }
+
     /// Adds a load on one connection of the unbalanced bus with this index.
     pub fn add_phase_load(&mut self, bus: usize, part: PhaseLoad) {
         let parts = self.phase_loads.entry(bus).or_default();
@@ -256,7 +261,7 @@ impl Case {
         Forecast {
             session,
             energy_price: conditions.energy_price,
-            loss_price: conditions.loss_price,
+            loss_price: conditions.loss_price_used(),
             load: conditions.loads[bus],
             phase_loads: conditions.phase_loads.get(&bus).cloned().unwrap_or_default(),
             costs: conditions
