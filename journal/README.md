@@ -41,6 +41,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Three-phase inverters](three-phase-inverters.md): why they lost the lower bound, three mends, and what remains unprovable.
 - [Limits and promises that give way](soft-limits.md): best effort, priced margins, and setpoints that are safe but unproved.
 - [Votes that are cast before the news has come](stale-votes.md): a bound that bears stale prices, the empty network, and frozen subtrees.
+- [A bound that serves at the first try](first-bound.md): why real feeders with margins and extreme prices had no lower bound, a floor under the price of losses, and three ways in place of seven.
 - [When wasting power pays](paid-losses.md): why the iteration cycled on unbalanced feeders whose losses earn money, and attempts at a lower bound there.
 - [Ranges](ranges.md): proving all that a device without a setpoint may do, and when a commit is marked instead.
 - [Marks](marks.md): letting the commit work them out, and the room of a rating whose flow can reverse.

@@ -1,6 +1,6 @@
 # When wasting power pays
 
-On an unbalanced feeder whose losses earn money, the cost is often not proved. An inequality that holds at any angle, and stiffer legs, each prove a few more. Many of these sessions still fail, and `check` warns of them.
+On an unbalanced feeder whose losses earn money, the cost was often not proved. [Negative prices no longer make them earn any](first-bound.md), and the inequality for any angle is deleted. Behind a bound on export they still can.
 The iteration also cycled there, and could call a feasible session infeasible. [That is mended](#why-the-iteration-failed).
 
 ## The problem

@@ -56,6 +56,8 @@ Remembering a branch's steps from one session to the next has only a unit test, 
 Widening every branch, and raising or lowering the floor with each step, proved neither. Such a session now says that its ranges are too wide.
 
 ## The lower bound
+[The seven ways have since become three](first-bound.md), and buses with priced limits climb them too.
+
 | `weak-neutrals`, seeds 0 to 39 | failed, of 160 | the sessions of seed 7, s |
 | --- | --- | --- |
 | only the wide search | 4 | all fail |

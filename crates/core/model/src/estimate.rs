@@ -80,6 +80,8 @@ pub struct PhaseEstimate {
     pub typical_price: f64,
     /// As [`Estimate::price_resolution`].
     pub price_resolution: f64,
+    /// About how far the whole tree's cost may be above its lower bound.
+    pub cost_tolerance: f64,
     /// As [`Estimate::declared`], for all phases alike.
     pub declared: Declaration,
 }

@@ -3,6 +3,7 @@
 mod flows;
 mod frozen_tree;
 mod marks;
+mod prices;
 mod ranges;
 mod search;
 #[path = "../silent/mod.rs"]

@@ -5,7 +5,7 @@
 
 use crate::frozen_tree::{FrozenTree, SESSION, problem};
 use crate::three_phase_inverter::on_a_weak_neutral;
-use feederwide_certificate::Certificate;
+use feederwide_certificate::{Certificate, Search};
 use feederwide_grid::generate::{Recipe, Sampler, Shape, generate};
 use feederwide_grid::{Case, Network};
 use feederwide_model::{Complex, Limit, Phasors, Policy, Power, Reach};
@@ -241,10 +241,10 @@ fn no_search_raises_the_bound_above_the_central_optimum() {
         climb_by(ALL_PARTS, tree, &mut sampler, above).filter(|_| feasible.worst_excess <= 0.0)
     };
     assert_approached(trees().filter_map(overstated).collect(), 1e-7, 1e-4);
-    let turning = trees().map(|(mut tree, sampler)| {
-        tree.tactics.turning_legs = Some(0.3);
+    let unsearched = trees().map(|(mut tree, sampler)| {
+        tree.tactics.search = Search::None;
         (tree, sampler)
     });
-    assert_approached(turning.filter_map(overstated).collect(), 1e-7, 1e-3);
+    assert_approached(unsearched.filter_map(overstated).collect(), 1e-7, 1e-4);
     assert_approached(strained_trees().filter_map(overstated).collect(), 1e-7, 1e-3);
 }

@@ -2,24 +2,17 @@
 //!
 //! No bus can tell which of them its tree needs. So the centre asks for the next while the cost is not proved, round and round.
 //! Most trees that need one need it for hours, so a session begins with the one that has proved the last. A slow tree has time for
-//! only a few, so after a session without any bound its centre goes on from where it was.
+//! only a few, so after a session without any bound its centre goes on from where it was. A deep one tries one way in a session.
 
 use super::REMEMBERED_SESSIONS;
 use super::ladder::Ladder;
-use feederwide_certificate::Tactics;
-
-const WIDE: Tactics = Tactics { searches_widely: true, ..Tactics::USUAL };
-const THOROUGH: Tactics = Tactics { is_thorough: true, ..Tactics::USUAL };
+use feederwide_certificate::{Search, Tactics};
 
 /// Each with its name for the log.
-const WAYS: [(&str, Tactics); 7] = [
-    ("searches widely for multipliers", WIDE),
-    ("pairs and softens legs", Tactics { pairs_legs: true, softens_legs: true, ..Tactics::USUAL }),
-    ("searches longer for multipliers", Tactics { is_thorough: true, ..WIDE }),
-    ("turns and softens legs", Tactics { turning_legs: Some(1.0), softens_legs: true, ..THOROUGH }),
-    ("turns legs", Tactics { turning_legs: Some(1.8), ..THOROUGH }),
-    ("searches narrowly for multipliers", THOROUGH),
-    ("pairs legs", Tactics { pairs_legs: true, ..THOROUGH }),
+const WAYS: [(&str, Tactics); 3] = [
+    ("searches for multipliers", Tactics::USUAL),
+    ("keeps the solver's multipliers", Tactics { search: Search::None, ..Tactics::USUAL }),
+    ("pairs legs, and searches longer", Tactics { pairs_legs: true, search: Search::Long, ..Tactics::USUAL }),
 ];
 
 /// One bus's part in that.
@@ -43,6 +36,16 @@ impl Bounds {
         };
     }
 
+    /// Passes on to the next way.
+    pub fn pass_over(&mut self) {
+        self.ladder = Ladder::at(self.ladder.step.saturating_add(1));
+    }
+
+    /// Whether this session has left the way that it began with.
+    pub fn has_climbed(&self) -> bool {
+        self.ladder.step > self.start
+    }
+
     /// The present one.
     pub fn way(&self) -> (&'static str, Tactics) {
         WAYS[usize::from(self.ladder.step) % WAYS.len()]
@@ -56,13 +59,13 @@ mod tests {
     #[test]
     fn a_way_that_has_proved_a_session_is_kept_for_a_while() {
         let mut bounds = Bounds::default();
-        bounds.ladder.hear(WAYS.len() as u8 + 3);
+        bounds.ladder.hear(WAYS.len() as u8 + 2);
         let mut failed = bounds;
         let starts = [(); 8].map(|()| {
             bounds.begin_session(true);
             bounds.ladder.step
         });
         failed.begin_session(false);
-        assert_eq!((starts, failed.ladder.step), ([3, 3, 3, 3, 3, 3, 0, 0], 0));
+        assert_eq!((starts, failed.ladder.step), ([2, 2, 2, 2, 2, 2, 0, 0], 0));
     }
 }

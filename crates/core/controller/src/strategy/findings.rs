@@ -57,10 +57,7 @@ impl Strategy {
             Some(Finding::Gap(_)) => Some(answer * GAP_PATIENCE),
             _ => None,
         });
-        let Situation { site, .. } = situation;
-        self.bounds
-            .ladder
-            .follow(of_cost.filter(|_| site.wiring.is_some() && !site.softness.is_best_effort), now);
+        self.bounds.ladder.follow(of_cost.filter(|_| situation.site.wiring.is_some()), now);
 
         let is_inexact = matches!(finding, Some(Finding::Inexact { .. })) && self.approach().is_insistent();
         let insisting = (INSISTING / situation.time_scale).max(LEAST_INSISTING);
@@ -134,6 +131,23 @@ impl Strategy {
 mod tests {
     use super::*;
     use feederwide_model::{BusId, Site};
+
+    #[test]
+    fn a_deep_tree_that_has_found_no_bound_begins_its_next_session_with_the_next_way() {
+        let (site, start) = (Site::new(BusId(1)), Instant::default());
+        let situation = Situation { site: &site, is_swept: false, has_ranges: false, time_scale: 1 };
+        let mut strategy = Strategy { takes_advice: true, ..Strategy::new(start) };
+        strategy.time.is_deep = true;
+        let safe =
+            feederwide_certificate::Certificate { cost: 1.0, bound: f64::NEG_INFINITY, gap_share: 1.0 };
+        let ways = [true, false, true, true].map(|fails| {
+            let finding = Some(if fails { Finding::NoLowerBound(safe) } else { Finding::Proved(safe) });
+            strategy.set_failing(Failing { finding, has_ranges: false }, situation, start);
+            strategy.begin_session(!fails, false, start);
+            strategy.advice(0).bound_tries
+        });
+        assert_eq!(ways, [1, 1, 2, 0]);
+    }
 
     #[test]
     fn a_region_that_stays_too_narrow_widens_only_its_branch_also_in_the_next_session() {

@@ -20,6 +20,7 @@ use feederwide_model::{Approach, Instant, LATE, RoomPrice, Site};
 use findings::Change;
 use guesses::Attempt;
 use ladder::Ladder;
+use std::time::Duration;
 use timetable::{
     DEEP_STRAINED_PREMIUM, INSISTING, RANGE_PATIENCE, REVIEWS, SECOND_TRY, SETTLING, STEP_PATIENCE, SWEPT_BY,
     SWEPT_CROSSINGS, THIRD_TRY,
@@ -109,6 +110,9 @@ impl Strategy {
         self.may_be_slow = (std::mem::take(&mut self.is_slow) && was_committed) || is_searching;
         self.time.begin_session(now);
         let lacked_bound = self.obstacle.take() == Some(Obstacle::NoLowerBound);
+        if lacked_bound && self.time.is_deep && self.takes_advice {
+            self.bounds.pass_over();
+        }
         self.bounds.begin_session(was_committed || lacked_bound);
         self.widening.begin_session(was_committed);
         (self.tried, self.attempt, self.changes) = Default::default();
@@ -152,6 +156,8 @@ impl Strategy {
     fn pending(&self, situation: Situation) -> impl Iterator<Item = (Instant, Remedy)> + use<> {
         let (Situation { site, is_swept, has_ranges, .. }, time, tried) = (situation, self.time, self.tried);
         let narrows = !tried.has_narrowed && !time.is_deep && site.softness.has_margin();
+        // Once the cost has been found wanting, nothing is gained by waiting.
+        let narrowing = if self.bounds.has_climbed() { Duration::ZERO } else { SECOND_TRY };
         let resets: &[_] = if site.wiring.is_some() { &[SECOND_TRY, THIRD_TRY] } else { &[SECOND_TRY] };
         let reset = resets.get(tried.resets).filter(|_| time.is_ample(SECOND_TRY));
         let softens = !tried.has_softened && is_swept && !time.is_deep && site.wiring.is_none();
@@ -159,7 +165,7 @@ impl Strategy {
             time.crossing.filter(|_| softens).map(|crossing| SWEPT_BY + crossing * SWEPT_CROSSINGS);
         let review = REVIEWS.get(tried.review + 1).filter(|_| has_ranges);
         [
-            narrows.then_some((SECOND_TRY, Remedy::NarrowEdges)),
+            narrows.then_some((narrowing, Remedy::NarrowEdges)),
             reset.map(|&age| (age, Remedy::ResetMultipliers)),
             softening.map(|age| (age, Remedy::SoftenLimits)),
             review
@@ -218,16 +224,9 @@ impl Strategy {
     }
 
     /// The tactics for a vote that has these by the timetable.
-    pub fn tactics(&self, site: &Site, staged: Tactics) -> Tactics {
-        let widening = self.widening.steps(None);
-        if self.time.is_deep
-            || site.wiring.is_none()
-            || site.softness.has_margin()
-            || site.softness.is_best_effort
-        {
-            return Tactics { widening, ..staged };
-        }
-        Tactics { widening, spreads_per_pu: staged.spreads_per_pu, ..self.bounds.way().1 }
+    pub fn tactics(&self, staged: Tactics) -> Tactics {
+        let Tactics { pairs_legs, search, .. } = self.bounds.way().1;
+        Tactics { widening: self.widening.steps(None), pairs_legs, search, ..staged }
     }
 
     /// The steps of advice that those depend on.

@@ -56,22 +56,20 @@ pub(super) const DEEP_STRAINED_PREMIUM: f64 = -5.0;
 /// No finding tells which regions and doubts a tree needs, so a session that is still open tries each in turn. The multipliers'
 /// further tries and the last resort begin with the usual ones.
 ///
-/// A bus with hard limits takes only the widths from here, and the centre picks its [way to a lower bound](super::bounds). Where
-/// limits have prices, the upper bound is in doubt too, and the two must be tried together.
+/// The centre picks the [way to a lower bound](super::bounds).
 pub(crate) const STAGES: [(Duration, Tactics); 11] = [
-    (Duration::from_secs(10), widening(7.0, softening(narrowing(PAIRING)))),
-    (LATE, searching(Tactics::USUAL)),
-    (Duration::from_secs(19), widening(1.0, softening(doubting(3.0)))),
+    (Duration::from_secs(10), widening(7.0, narrowing(Tactics::USUAL))),
+    (LATE, Tactics::USUAL),
+    (Duration::from_secs(19), widening(1.0, doubting(3.0))),
     (Duration::from_secs(22), widening(2.5, doubting(8.0))),
     (Duration::from_secs(25), widening(7.0, Tactics::USUAL)),
-    (Duration::from_secs(31), widening(11.0, PAIRING)),
+    (Duration::from_secs(31), widening(11.0, Tactics::USUAL)),
     (Duration::from_secs(35), Tactics::USUAL),
-    (Duration::from_secs(41), widening(2.5, searching(narrowing(doubting(3.0))))),
+    (Duration::from_secs(41), widening(2.5, narrowing(doubting(3.0)))),
     (Duration::from_secs(43), widening(1.0, narrowing(doubting(8.0)))),
     (Duration::from_secs(45), widening(7.0, Tactics::USUAL)),
     (GIVING_UP_COST, doubting(50.0)),
 ];
-const PAIRING: Tactics = Tactics { pairs_legs: true, ..Tactics::USUAL };
 
 /// On an unbalanced feeder, what relieves one phase can take another past its limit. So each stage that begins in this time
 /// rounds coarse steps in another way.
@@ -87,12 +85,4 @@ const fn narrowing(tactics: Tactics) -> Tactics {
 
 const fn widening(spreads_per_pu: f64, tactics: Tactics) -> Tactics {
     Tactics { spreads_per_pu, ..tactics }
-}
-
-const fn softening(tactics: Tactics) -> Tactics {
-    Tactics { softens_legs: true, ..tactics }
-}
-
-const fn searching(tactics: Tactics) -> Tactics {
-    Tactics { searches_widely: true, ..tactics }
 }

@@ -111,8 +111,7 @@ fn a_session_in_which_losses_earn_money_is_proved() {
 }
 
 #[test]
-#[should_panic(expected = "the cost is not proved")]
-fn known_issue_a_session_in_which_losses_earn_much_is_not_proved() {
+fn a_session_in_which_losses_would_earn_much_is_proved() {
     assert_eq!(with_paid_losses(6), None);
 }
 

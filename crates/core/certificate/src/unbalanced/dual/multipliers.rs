@@ -10,35 +10,35 @@
 
 use super::form::Form;
 use super::{Bus, complex};
+use crate::Search;
 use feederwide_model::{Branch, Connection, Device, Phasors, rectangular};
 use nalgebra::{DMatrix, DVector};
 
-/// The rest of the tree is modelled by its prices at the cut, and a curvature in the voltages there, in typical prices
+/// The rest of the tree is modelled by its prices at the cut, and a curvature in the voltages there, in [`Cut::price_scale`]
 /// times the subtree's size. There must be a least value with the first curvature, and it is raised with the second.
 const LEAST_STIFFNESS: f64 = 2.0;
 const LIKELY_STIFFNESS: f64 = 100.0;
-/// A [wide search](crate::Tactics::searches_widely) needs a least value only with this one. So does a rating,
-/// whose multiplier is dear to spread where single-phase devices relieve it.
-const WIDE_LEAST_STIFFNESS: f64 = 20.0;
+/// A rating needs a least value only with this one, since its multiplier is dear to spread where single-phase devices relieve it.
+const RATING_STIFFNESS: f64 = 20.0;
 
 /// A search takes as long as a hundred votes. So there is none unless the zero-sequence impedance of the bus's branch, times
 /// a third of its devices' ratings, is above this.
 const WEAK_NEUTRAL: f64 = 0.25;
 
 /// A rating that only three-phase devices can relieve moves the price of its fullest phase by three times their worth, and leaves
-/// the others. It is taken to bind if one price is this many typical prices from the others, and they differ by this share of that.
+/// the others. It is taken to bind if one price is this many prices of losses from the others, and they differ by this share of that.
 const LONE_PRICE: f64 = 1.5;
 const OTHER_PRICES_SHARE: f64 = 0.35;
 
-/// A rating's multiplier is worth spreading if it is above this, in typical prices over the subtree's size.
+/// A rating's multiplier is worth spreading if it is above this, in prices of losses over the subtree's size.
 const BINDING_RATING: f64 = 0.1;
 
 /// The rounds of a search. Each tries a step in every direction, and the step is halved if none is better.
 const ROUNDS: usize = 8;
-/// A [thorough](crate::Tactics::is_thorough) vote has time for more.
-const THOROUGH_ROUNDS: usize = 32;
-/// After each round, a wide search goes on in the same direction with at most this many strides, each twice the last.
-const WIDE_STRIDES: usize = 6;
+/// Those of a [long](Search::Long) one.
+const LONG_ROUNDS: usize = 32;
+/// After each round, it goes on in the same direction with at most this many strides, each twice the last.
+const STRIDES: usize = 6;
 
 pub struct Multipliers {
     /// For each limited voltage.
@@ -69,29 +69,33 @@ pub fn best_form(
     form_with: &dyn Fn(&Multipliers) -> Option<Form>,
 ) -> Option<Form> {
     let (estimate, usual) = (bus.own.estimate, form_with(&Multipliers::of_solver(bus))?);
+    if bus.own.tactics.search == Search::None {
+        return Some(usual);
+    }
     let cut = Cut { bus, branch, form_with, price: estimate.parent_current_price.clone() };
-    let binds = |multiplier: &f64| multiplier * estimate.size_mva > BINDING_RATING * estimate.typical_price;
+    let binds = |multiplier: &f64| multiplier * estimate.size_mva > BINDING_RATING * bus.price_of_losses();
     let rating: f64 = bus.own.site.devices.iter().map(|device| device.s_max_mva / 3.0).sum();
     let is_weak =
         bus.wiring.phases.count() == 3 && rating * branch.impedance.sum().norm() / 3.0 > WEAK_NEUTRAL;
     let prices = cut.price.component_div(&estimate.parent_voltage);
-    let is_behind_rating = wye_rating(bus) > 0.0 && has_a_lone_price(&prices, estimate.typical_price);
+    let is_behind_rating = wye_rating(bus) > 0.0 && has_a_lone_price(&prices, bus.price_of_losses());
     if (is_weak || is_behind_rating) && !cut.merit(&usual).is_bounded() {
-        Cut { price: &estimate.parent_voltage * prices.mean(), ..cut }.search()
+        let evened = Cut { price: &estimate.parent_voltage * prices.mean(), ..cut };
+        evened.search().filter(|found| evened.is_affordable(found, &usual)).or(Some(usual))
     } else if estimate.current_multipliers.len() == 3 && estimate.current_multipliers.iter().any(binds) {
         let spread = [0.5, 1.0].into_iter().filter_map(|share| cut.with_spread_rating(share));
-        let merit = |form: &Form| cut.merit_with(form, WIDE_LEAST_STIFFNESS);
+        let merit = |form: &Form| cut.merit_with(form, RATING_STIFFNESS);
         Some(spread.fold(usual, |best, form| if merit(&form) > merit(&best) { form } else { best }))
     } else {
         Some(usual)
     }
 }
 
-fn has_a_lone_price(prices: &Phasors, typical_price: f64) -> bool {
+fn has_a_lone_price(prices: &Phasors, price_of_losses: f64) -> bool {
     let &[a, b, c] = prices.as_slice() else { return false };
     [(a, b, c), (b, c, a), (c, a, b)].into_iter().any(|(lone, one, other)| {
         let distance = (lone - (one + other) / 2.0).norm();
-        distance > LONE_PRICE * typical_price && (one - other).norm() < OTHER_PRICES_SHARE * distance
+        distance > LONE_PRICE * price_of_losses && (one - other).norm() < OTHER_PRICES_SHARE * distance
     })
 }
 
@@ -123,23 +127,41 @@ impl Merit {
 }
 
 impl Cut<'_> {
+    /// The rest of the tree has its curvature from its losses, and from the limits that drive the phases' prices apart.
+    fn price_scale(&self) -> f64 {
+        let estimate = self.bus.own.estimate;
+        let prices = estimate.current_price.component_div(&estimate.voltage);
+        self.bus
+            .price_of_losses()
+            .max(prices.add_scalar(-prices.mean()).map(|apart| apart.norm()).max() / 3.0)
+    }
+
     fn merit(&self, form: &Form) -> Merit {
-        let is_wide = self.bus.own.tactics.searches_widely;
-        self.merit_with(form, if is_wide { WIDE_LEAST_STIFFNESS } else { LEAST_STIFFNESS })
+        self.merit_with(form, LEAST_STIFFNESS)
     }
 
     /// If the rest of the tree has at `least` this stiffness.
     fn merit_with(&self, form: &Form, least: f64) -> Merit {
-        let estimate = self.bus.own.estimate;
-        let voltage_price = complex(&self.branch.ratio).tr_mul(&estimate.voltage_price);
-        let with_the_rest = |stiffness: f64| {
-            form.priced(&voltage_price, &self.price, stiffness * estimate.typical_price * estimate.size_mva)
-        };
-        let least_curvature = with_the_rest(least).least_curvature(estimate.size_mva);
-        match with_the_rest(LIKELY_STIFFNESS).minimised(0).filter(|_| least_curvature > 0.0) {
+        let least_curvature = self.with_the_rest(form, least).least_curvature(self.bus.own.estimate.size_mva);
+        match self.with_the_rest(form, LIKELY_STIFFNESS).minimised(0).filter(|_| least_curvature > 0.0) {
             Some(least) => Merit::Bounded { value: least.constant() },
             None => Merit::Unbounded { least_curvature },
         }
+    }
+
+    fn with_the_rest(&self, form: &Form, stiffness: f64) -> Form {
+        let estimate = self.bus.own.estimate;
+        let voltage_price = complex(&self.branch.ratio).tr_mul(&estimate.voltage_price);
+        form.priced(&voltage_price, &self.price, stiffness * self.price_scale() * estimate.size_mva)
+    }
+
+    /// Multipliers that cost the tree's whole tolerance prove nothing, while the solver's may, if the rest is stiffer than its model.
+    /// The `usual` form is nearly the true cost at its centre. A long search is the last resort, and takes any bound.
+    fn is_affordable(&self, found: &Form, usual: &Form) -> bool {
+        let [found, usual] = [found, usual].map(|form| self.with_the_rest(form, LIKELY_STIFFNESS));
+        let least = usual.constant() - self.bus.own.estimate.cost_tolerance;
+        self.bus.own.tactics.search == Search::Long
+            || found.minimised(0).is_none_or(|found| found.constant() > least)
     }
 
     /// The form after moving each of the rating's multipliers this `share` of the way to their mean.
@@ -161,8 +183,7 @@ impl Cut<'_> {
             return Some(form);
         }
         let mut steps = self.steps(size);
-        let rounds = if self.bus.own.tactics.is_thorough { THOROUGH_ROUNDS } else { ROUNDS };
-        let strides = if self.bus.own.tactics.searches_widely { WIDE_STRIDES } else { 0 };
+        let rounds = if self.bus.own.tactics.search == Search::Long { LONG_ROUNDS } else { ROUNDS };
         let mut moves = |change: &mut DVector<f64>, step: &DVector<f64>| {
             let Some(other) = self.form_at(&(&*change + step)) else { return false };
             let merit = self.merit(&other);
@@ -181,7 +202,7 @@ impl Cut<'_> {
                 steps.iter_mut().for_each(|step| *step /= 2.0);
                 continue;
             }
-            for _ in 0..strides {
+            for _ in 0..STRIDES {
                 let stride = &change - &start;
                 if !moves(&mut change, &stride) {
                     break;
@@ -192,19 +213,17 @@ impl Cut<'_> {
     }
 
     /// Moving some multiplier from one phase's limit to the next, and changing one leg's factor or all of them. Devices in delta
-    /// hold a limit between phases, so for them it moves from the limit that has most to any other.
+    /// hold a limit between phases, so it also moves from the limit that has most to any other.
     fn steps(&self, size: usize) -> Vec<DVector<f64>> {
         let (own, limits, wye) = (self.bus.own, self.bus.limited.len(), wye_rating(self.bus));
         let unit = |at: usize| DVector::from_fn(size, |row, _| f64::from(row == at));
         let mut steps = Vec::new();
         if wye > 0.0 {
-            let multiplier = own.estimate.typical_price * wye / 2.0;
+            let multiplier = self.price_scale() * wye / 2.0;
             steps.extend((0..3).map(|phase| multiplier * (unit(phase) - unit((phase + 1) % 3))));
         }
         let multipliers = (0..limits).zip(&own.estimate.voltage_multipliers);
-        if let Some((top, most)) = multipliers.max_by(|(_, one), (_, other)| one.total_cmp(other))
-            && (wye == 0.0 || own.tactics.searches_widely)
-        {
+        if let Some((top, most)) = multipliers.max_by(|(_, one), (_, other)| one.total_cmp(other)) {
             steps.extend((0..limits).filter(|&at| at != top).map(|at| most / 4.0 * (unit(at) - unit(top))));
         }
         steps.extend((limits..size).map(unit).chain([(limits..size).map(unit).sum()]));
