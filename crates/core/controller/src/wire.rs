@@ -194,13 +194,25 @@ impl Layout<Lanes> for Obstacle {
 /// Begins a [`RangeBasis`]. The [`Driving`] that follows is never this, so a vote that no range bears on needs no byte for one.
 const RANGE_BASIS: u8 = 0xff;
 
+/// The flags of a [`RangeBasis`], since version 7. Without the second, its credit is what it would be in version 6.
+const HAS_RANGES: u8 = 1;
+const HAS_CREDIT: u8 = 2;
+
+fn untold_credit(known: Known) -> f32 {
+    if known == Known::Unmoved { 0.0 } else { f32::INFINITY }
+}
+
 impl Layout<Lanes> for RangeBasis {
     fn put(&self, out: &mut Writer) {
         if *self != Self::default() {
             out.bytes.push(RANGE_BASIS);
             out.put(&(self.known, self.made));
             if out.version >= INPUTS_SINCE {
-                out.put(&self.has_ranges);
+                let credit = Some(self.credit).filter(|&credit| credit != untold_credit(self.known));
+                out.put(
+                    &((HAS_RANGES * u8::from(self.has_ranges)) | (HAS_CREDIT * u8::from(credit.is_some()))),
+                );
+                credit.iter().for_each(|credit| out.put(credit));
             }
         }
     }
@@ -209,7 +221,10 @@ impl Layout<Lanes> for RangeBasis {
         let Some(rest) = input.rest.strip_prefix(&[RANGE_BASIS]) else { return Some(Self::default()) };
         input.rest = rest;
         let (known, made) = input.take()?;
-        Some(Self { known, made, has_ranges: input.version < INPUTS_SINCE || input.take()? })
+        let flags: u8 = if input.version < INPUTS_SINCE { HAS_RANGES } else { input.take()? };
+        let credit = if flags & HAS_CREDIT == 0 { untold_credit(known) } else { input.take()? };
+        let is_sound = flags <= HAS_RANGES | HAS_CREDIT && credit >= 0.0;
+        is_sound.then_some(Self { known, made, has_ranges: flags & HAS_RANGES != 0, credit })
     }
 }
 

@@ -1,4 +1,4 @@
-//! How a bus goes about the room for ranges at present.
+//! How a bus goes about its session at present.
 
 use std::time::Duration;
 
@@ -7,15 +7,42 @@ use std::time::Duration;
 pub const LATE: Duration = Duration::from_secs(15);
 
 /// What a controller's strategy asks of its solver. Any choice is safe, and the buses of a tree need not agree.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Approach {
     /// What the room for the [ranges](crate::Spread) may cost.
     pub room_price: RoomPrice,
     /// How many steps a limit adds to what it declares, since the proof of its branch needs more room than was estimated.
     pub shortfall: u8,
+    /// What a new forecast does to that room.
+    pub room_plan: RoomPlan,
+    /// Whether all limits are moved inwards, as far as a share of the cost tolerance pays for.
+    pub has_margin: bool,
+    /// Whether a bus acts on limits that are only near, and on news that has yet to come. That saves round trips, and costs bytes and steps.
+    pub looks_ahead: bool,
+    /// A declared excess allows for so many times the usual error in its estimate.
+    pub doubt: u8,
+}
+
+impl Default for Approach {
+    fn default() -> Self {
+        Self::PATIENT
+    }
 }
 
 impl Approach {
+    /// For a tree in which news can go out, and an answer come back, before the votes are due.
+    pub const PATIENT: Self = Self {
+        room_price: RoomPrice::Usual,
+        shortfall: 0,
+        room_plan: RoomPlan::Anew,
+        has_margin: false,
+        looks_ahead: false,
+        doubt: 1,
+    };
+
+    /// For one whose farthest buses must vote before most news has come.
+    pub const ONE_WAY: Self = Self { has_margin: true, looks_ahead: true, doubt: 4, ..Self::PATIENT };
+
     /// The greatest [`shortfall`](Self::shortfall). Any more would declare an excess that the ranges do not come near.
     pub const MOST_SHORTFALL: u8 = 4;
 
@@ -40,6 +67,17 @@ pub enum RoomPrice {
     Usual,
     /// Only cheap room is kept.
     Cheap,
+}
+
+/// When the room for ranges is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RoomPlan {
+    /// Each forecast tries again for all of it.
+    Anew,
+    /// Each limit keeps the aim that it has settled on between sessions.
+    Rehearsed,
+    /// The same, and its room hardly grows any more. The prices of more would have to cross the tree, and an answer come back.
+    Held,
 }
 
 /// What one bus tells a neighbour to do otherwise, for what a proof has found. In a session each part only grows.

@@ -10,10 +10,9 @@ use feederwide_model::{Declaration, Limit, LimitCost, Reach};
 /// A limit that is held comes to rest less than this many tolerances beyond itself.
 const HELD: f64 = 0.5;
 
-/// By how many tolerances an estimate may be off when its bus votes. In a deep tree that is before most news has come.
+/// By how many tolerances an estimate may be off when its bus votes, for each unit of [doubt](feederwide_model::Approach::doubt).
 const DOUBT: f64 = 2.0;
-const DEEP_DOUBT: f64 = 8.0;
-/// At its last call, a bus that oscillates or is in a deep tree has not settled. A limit that is this near is then in doubt too.
+/// At its last call, a bus that oscillates or has more doubt than that has not settled. A limit that is this near is then in doubt too.
 const UNSETTLED_DOUBT: f64 = 16.0;
 /// A great excess may be off by this share of itself as well.
 const DOUBT_SHARE: f64 = 0.05;
@@ -27,10 +26,9 @@ pub fn declare(
     oscillation: f64,
     worst: impl Fn(Limit) -> f64,
 ) -> Declaration {
-    let (from, doubt) = match task.is_deep {
-        _ if task.is_last_call && (task.is_deep || oscillation > 0.0) => (-UNSETTLED_DOUBT, UNSETTLED_DOUBT),
-        true => (HELD, DEEP_DOUBT),
-        false => (HELD, DOUBT),
+    let (from, doubt) = match task.is_last_call && (task.approach.doubt > 1 || oscillation > 0.0) {
+        true => (-UNSETTLED_DOUBT, UNSETTLED_DOUBT),
+        false => (HELD, DOUBT * f64::from(task.approach.doubt)),
     };
     Declaration(Limit::ALL.map(|kind| {
         let Some(LimitCost { margin, limit, .. }) = task.site.limit_cost(kind) else { return Reach::Kept };

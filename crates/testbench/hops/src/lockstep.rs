@@ -1,7 +1,7 @@
 //! The solvers of one tree, on ideal links.
 
 use feederwide_grid::{Case, Tree};
-use feederwide_model::{Forecast, Instant, Session, Site};
+use feederwide_model::{Approach, Forecast, Instant, Session, Site};
 use feederwide_solver::{Message, Method, Solver, empty_forecast};
 use std::time::Duration;
 
@@ -50,7 +50,7 @@ impl<'a> Lockstep<'a> {
         let is_deep = crossing >= DEEP_CROSSING && !is_shallow;
         let bus = |site: &Site| {
             let mut solver = Solver::new(Method::Curvature, site);
-            solver.set_deep(is_deep);
+            solver.set_approach(if is_deep { Approach::ONE_WAY } else { Approach::PATIENT });
             solver.set_diameter(Some(tree.diameter as u16));
             let ends = vec![End::default(); site.neighbours.len()];
             Bus { site: site.clone(), forecast: Forecast::default(), solver, ends, has_news: false }

@@ -78,7 +78,7 @@ impl Wave {
                 &[][..],
                 Tactics {
                     is_thorough: age >= LATE,
-                    stiffens_legs: solver.has_stale_prices(),
+                    stiffens_legs: solver.approach().looks_ahead,
                     ..Tactics::USUAL
                 },
             );

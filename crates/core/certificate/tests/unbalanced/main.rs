@@ -1,5 +1,6 @@
 //! The certificate for unbalanced feeders, against the exact power flow.
 
+mod credit;
 mod flows;
 mod frozen_tree;
 mod marks;
@@ -273,7 +274,7 @@ fn absurd_iterates_leave_the_setpoints_in_range() {
     let (case, mut sampler) = (random_case(0), Sampler::new(0, 3));
     let mut solvers: Vec<_> = case.sites().iter().map(|site| Solver::new(Method::Curvature, site)).collect();
     for (solver, own) in solvers.iter_mut().zip(case.forecast(SESSION)) {
-        solver.set_deep(true);
+        solver.set_approach(feederwide_model::Approach::ONE_WAY);
         solver.set_forecast(&own, Instant::default());
     }
     for round in 0..300 {

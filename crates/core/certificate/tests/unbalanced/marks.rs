@@ -15,10 +15,10 @@ use std::collections::BTreeMap;
 pub type Excesses = BTreeMap<(BusId, Limit), u16>;
 
 impl FrozenTree {
-    fn outlook(&self, bus: usize, towards: Option<Port>) -> Outlook {
+    pub fn outlook(&self, bus: usize, towards: Option<Port>) -> Outlook {
         let outlook = self.vote(bus, towards, |own, heard| match towards {
             Some(port) => Ok(summarise_with_outlook(own, heard, port).unwrap().1),
-            None => Ok(judge(own, heard).1.unwrap()),
+            None => Ok(judge(own, heard, None).1.unwrap()),
         });
         outlook.unwrap()
     }

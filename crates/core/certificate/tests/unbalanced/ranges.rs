@@ -22,7 +22,7 @@ impl FrozenTree {
     }
 
     /// The same tree, in which only one kind of limit can bind, and that is so many `tolerances` wider than it was.
-    fn with_only(&self, kind: Limit, tolerances: f64) -> Self {
+    pub fn with_only(&self, kind: Limit, tolerances: f64) -> Self {
         let by = |own| if own == kind { tolerances * kind.tolerance() } else { 0.2 };
         let case = self.case.clone().with_each_bus(|spec| {
             let Some((_, line)) = &mut spec.feed else { return };

@@ -11,7 +11,7 @@ const LEAST_DIRECT_NEWS: [f64; 2] = [0.25, 3.0];
 const LEAST_DISTANT_NEWS: [f64; 2] = [1.0, 10.0];
 
 /// All that a vote rests on beside the iterate. Any change in it is worth another.
-type Grounds = (RangeBasis, [u8; 2]);
+type Grounds = (RangeBasis, bool, [u8; 2]);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Coarse {
@@ -41,7 +41,7 @@ impl Iteration {
     }
 
     fn grounds(&self) -> Grounds {
-        (self.range_basis(), self.strategy.steps_for_votes())
+        (self.range_basis(), self.strategy.waits_for_answers(), self.strategy.steps_for_votes())
     }
 
     /// Whether some of the session's ranges have yet to reach its spread. Where the votes name them all, one that is cast now

@@ -4,12 +4,20 @@ use super::{Iteration, Stepping};
 use crate::pace::Urgency;
 use crate::steppers::Steering;
 use crate::strategy::{Remedy, Situation, Strategy, TimeLeft};
-use crate::voting::Failing;
+use crate::voting::{Dispatch, Failing};
+use feederwide_agreement::Agreement;
+use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Port, Site};
 
 impl Iteration {
     pub fn time_left(&self) -> &TimeLeft {
         &self.strategy.time
+    }
+
+    /// Takes what the `agreement` knows of the tree's newest session.
+    pub fn follow(&mut self, agreement: &Agreement<Dispatch>) {
+        let time = &mut self.strategy.time;
+        (time.deadline, time.is_caught_up) = (agreement.time_at_age(DEADLINE), agreement.is_caught_up());
     }
 
     /// A port on which every iterate has come late, for much of the session.
@@ -48,6 +56,7 @@ impl Iteration {
             site,
             is_swept: self.stepping != Stepping::Alone,
             has_ranges: self.has_ranges(),
+            names_ranges: self.names_ranges(site),
             time_scale: self.time_scale,
         }
     }
@@ -56,6 +65,7 @@ impl Iteration {
         match remedy {
             Remedy::NarrowEdges if !self.solver.narrow_edges() => return,
             Remedy::NarrowEdges | Remedy::ReviewRanges { is_late: false } => {}
+            Remedy::StopWaiting | Remedy::HoldRoom => {}
             Remedy::ResetMultipliers => self.solver.reset_multipliers(),
             Remedy::SoftenLimits => self.solver.soften_limits(),
             Remedy::ReviewRanges { is_late: true } => self.keep_to_parts(site),

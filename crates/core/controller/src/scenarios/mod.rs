@@ -23,7 +23,7 @@ pub(crate) use sun::SunSample;
 use crate::pace::Pace;
 use batch::Batch;
 use feederwide_link::{Lane, Link};
-use feederwide_model::{Forecast, Instant, PlanningRows, Port, Session, Site};
+use feederwide_model::{Approach, Forecast, Instant, PlanningRows, Port, Session, Site};
 use feederwide_solver::{Message, Solver};
 use scenario::{EMPTY, SCENARIOS, Scenario, first_base, usual_price};
 use std::sync::Arc;
@@ -172,7 +172,7 @@ impl Scenarios {
                 Scenario::Sun(_) | Scenario::Empty => self.iterate(at),
             };
             let mut solver = predecessor.filter(|_| has_predecessors).unwrap_or(solver).clone();
-            solver.set_deep(true);
+            solver.set_approach(Approach::ONE_WAY);
             // A scenario takes the place of the soft start, and must come to rest however long it waits.
             solver.set_diameter(Some(0));
             solver.set_forecast(&forecast, slowed(now));

@@ -8,9 +8,9 @@ use super::REMEMBERED_SESSIONS;
 use super::ladder::Ladder;
 use feederwide_certificate::{Search, Tactics};
 
-/// Each with its name for the log.
+/// Each with its name for the log. Legs are stiffened only where the votes are cast on stale prices.
 const WAYS: [(&str, Tactics); 3] = [
-    ("searches for multipliers", Tactics::USUAL),
+    ("searches for multipliers", Tactics { stiffens_legs: true, ..Tactics::USUAL }),
     ("keeps the solver's multipliers", Tactics { search: Search::None, ..Tactics::USUAL }),
     ("pairs legs, and searches longer", Tactics { pairs_legs: true, search: Search::Long, ..Tactics::USUAL }),
 ];

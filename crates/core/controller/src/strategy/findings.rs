@@ -12,7 +12,7 @@ use super::timetable::INSISTING;
 use super::{Situation, Strategy};
 use crate::voting::Failing;
 use feederwide_certificate::{Finding, Obstacle};
-use feederwide_model::{Advice, Instant, Port};
+use feederwide_model::{Advice, Instant, Port, RoomPrice};
 use std::fmt;
 use std::time::Duration;
 
@@ -59,7 +59,8 @@ impl Strategy {
         });
         self.bounds.ladder.follow(of_cost.filter(|_| situation.site.wiring.is_some()), now);
 
-        let is_inexact = matches!(finding, Some(Finding::Inexact { .. })) && self.approach().is_insistent();
+        let is_inexact =
+            matches!(finding, Some(Finding::Inexact { .. })) && self.room_price() == RoomPrice::Insistent;
         let insisting = (INSISTING / situation.time_scale).max(LEAST_INSISTING);
         let of_inexact = self.time.settling().filter(|_| is_inexact).map(|time| time.max(insisting));
         self.room.follow(of_inexact.filter(|_| has_ranges), now);
@@ -135,7 +136,8 @@ mod tests {
     #[test]
     fn a_deep_tree_that_has_found_no_bound_begins_its_next_session_with_the_next_way() {
         let (site, start) = (Site::new(BusId(1)), Instant::default());
-        let situation = Situation { site: &site, is_swept: false, has_ranges: false, time_scale: 1 };
+        let situation =
+            Situation { site: &site, is_swept: false, has_ranges: false, names_ranges: false, time_scale: 1 };
         let mut strategy = Strategy { takes_advice: true, ..Strategy::new(start) };
         strategy.time.is_deep = true;
         let safe =
@@ -152,7 +154,8 @@ mod tests {
     #[test]
     fn a_region_that_stays_too_narrow_widens_only_its_branch_also_in_the_next_session() {
         let (site, start) = (Site::new(BusId(1)), Instant::default());
-        let situation = Situation { site: &site, is_swept: false, has_ranges: true, time_scale: 1 };
+        let situation =
+            Situation { site: &site, is_swept: false, has_ranges: true, names_ranges: true, time_scale: 1 };
         let mut strategy = Strategy { takes_advice: true, ..Strategy::new(start) };
         let finding = Some(Finding::RegionLeft { cramped: vec![Some(1)] });
         strategy.set_failing(Failing { finding, has_ranges: true }, situation, start);

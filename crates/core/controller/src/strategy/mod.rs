@@ -16,7 +16,7 @@ pub(crate) use time_left::TimeLeft;
 use bounds::Bounds;
 use branches::Branches;
 use feederwide_certificate::{Obstacle, Tactics};
-use feederwide_model::{Approach, Instant, LATE, RoomPrice, Site};
+use feederwide_model::{Approach, Instant, LATE, RoomPlan, RoomPrice, Site};
 use findings::Change;
 use guesses::Attempt;
 use ladder::Ladder;
@@ -28,6 +28,9 @@ use timetable::{
 
 /// A remedy costs some of the bound, or time. So one is given up after it has proved so many sessions in a row.
 const REMEMBERED_SESSIONS: u8 = 6;
+
+/// A deep tree has no time to ask for wider regions, so each bus takes half of the steps at once. More would mark more limits.
+const UNASKED_WIDENING: u8 = Approach::MOST_SHORTFALL / 2;
 
 /// Something that the iteration does once, in a session that stays open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +44,10 @@ pub(crate) enum Remedy {
     SoftenLimits,
     /// The next of the [`REVIEWS`]. A [`LATE`] one also turns to one part of each battery with two rates.
     ReviewRanges { is_late: bool },
+    /// Too little time is left for a vote to [wait for answers](Strategy::waits_for_answers).
+    StopWaiting,
+    /// Ranges that a deep tree learns of from now on are too far off to be answered, so it [holds](RoomPlan::Held) its room.
+    HoldRoom,
 }
 
 /// What decides which remedies are of any use to a bus.
@@ -51,6 +58,8 @@ pub(crate) struct Situation<'a> {
     pub is_swept: bool,
     /// Whether ranges or half circles bear on it.
     pub has_ranges: bool,
+    /// Whether its votes name all ranges, and so wait for a round trip even if none is withdrawn.
+    pub names_ranges: bool,
     /// How many times as fast as the clock its solver runs.
     pub time_scale: u32,
 }
@@ -83,6 +92,10 @@ struct Tried {
     has_narrowed: bool,
     resets: usize,
     has_softened: bool,
+    has_stopped_waiting: bool,
+    holds_room: bool,
+    /// Whether it is over, and the next is being rehearsed.
+    is_rehearsing: bool,
     /// The place of the last of the [`REVIEWS`].
     review: usize,
 }
@@ -142,6 +155,8 @@ impl Strategy {
             Remedy::NarrowEdges => self.tried.has_narrowed = true,
             Remedy::ResetMultipliers => self.tried.resets += 1,
             Remedy::SoftenLimits => self.tried.has_softened = true,
+            Remedy::StopWaiting => self.tried.has_stopped_waiting = true,
+            Remedy::HoldRoom => self.tried.holds_room = true,
             Remedy::ReviewRanges { .. } => self.tried.review += 1,
         }
         Some(remedy)
@@ -163,8 +178,12 @@ impl Strategy {
         let softens = !tried.has_softened && is_swept && !time.is_deep && site.wiring.is_none();
         let softening =
             time.crossing.filter(|_| softens).map(|crossing| SWEPT_BY + crossing * SWEPT_CROSSINGS);
+        let last_wait = time.last_ample_age().filter(|_| situation.names_ranges && self.waits_for_answers());
+        let holds = self.room_plan(site) == RoomPlan::Rehearsed;
         let review = REVIEWS.get(tried.review + 1).filter(|_| has_ranges);
         [
+            last_wait.map(|age| (time.of_tree(age), Remedy::StopWaiting)),
+            holds.then(|| (time.of_tree(REVIEWS[1].from), Remedy::HoldRoom)),
             narrows.then_some((narrowing, Remedy::NarrowEdges)),
             reset.map(|&age| (age, Remedy::ResetMultipliers)),
             softening.map(|age| (age, Remedy::SoftenLimits)),
@@ -187,21 +206,51 @@ impl Strategy {
         self.is_slow && !self.may_be_slow
     }
 
-    /// What the solver is to do about the ranges.
-    pub fn approach(&self) -> Approach {
-        let age = REVIEWS[self.tried.review].from;
+    /// Whether a vote waits until the whole tree knows of the same ranges. If not, the centre does without their credit.
+    pub fn waits_for_answers(&self) -> bool {
+        !self.time.is_deep && !self.tried.has_stopped_waiting
+    }
+
+    /// Its session is over, and what it has tried there does not bind the next. Returns whether that is news.
+    pub fn begin_rehearsal(&mut self) -> bool {
+        !std::mem::replace(&mut self.tried, Tried { is_rehearsing: true, ..Tried::default() }).is_rehearsing
+    }
+
+    /// Whether the farthest buses must vote before most news has come. A tree that has yet to form is not taken for such a one.
+    fn is_one_way(&self) -> bool {
+        self.time.is_deep && self.time.crossing.is_some()
+    }
+
+    fn room_plan(&self, site: &Site) -> RoomPlan {
+        // A bus that has just restarted may be in the middle of a session.
+        let is_early = self.time.deadline.is_some() && !self.tried.holds_room;
+        match self.time.is_deep && site.wiring.is_some() {
+            true if !is_early && !self.tried.is_rehearsing => RoomPlan::Held,
+            true => RoomPlan::Rehearsed,
+            false => RoomPlan::Anew,
+        }
+    }
+
+    fn room_price(&self) -> RoomPrice {
         let insists = !self.time.is_deep && self.time.settles_within(INSISTING) && self.room.step == 0;
+        match REVIEWS[self.tried.review].from {
+            age if age < INSISTING && insists => RoomPrice::Insistent,
+            age if age > LATE && self.time.settles_within(age) => RoomPrice::Cheap,
+            _ => RoomPrice::Usual,
+        }
+    }
+
+    /// What the solver is to do.
+    pub fn approach(&self, site: &Site) -> Approach {
         Approach {
-            room_price: match age {
-                _ if age < INSISTING && insists => RoomPrice::Insistent,
-                _ if age > LATE && self.time.settles_within(age) => RoomPrice::Cheap,
-                _ => RoomPrice::Usual,
-            },
-            shortfall: if age < RANGE_PATIENCE {
+            room_price: self.room_price(),
+            shortfall: if REVIEWS[self.tried.review].from < RANGE_PATIENCE {
                 self.shortfall.steps(None)
             } else {
                 Approach::MOST_SHORTFALL
             },
+            room_plan: self.room_plan(site),
+            ..if self.is_one_way() { Approach::ONE_WAY } else { Approach::PATIENT }
         }
     }
 
@@ -224,9 +273,13 @@ impl Strategy {
     }
 
     /// The tactics for a vote that has these by the timetable.
-    pub fn tactics(&self, staged: Tactics) -> Tactics {
-        let Tactics { pairs_legs, search, .. } = self.bounds.way().1;
-        Tactics { widening: self.widening.steps(None), pairs_legs, search, ..staged }
+    pub fn tactics(&self, site: &Site, staged: Tactics) -> Tactics {
+        let Tactics { pairs_legs, stiffens_legs, search, .. } = self.bounds.way().1;
+        // A curve's dead band would widen too.
+        let unasked = if self.time.is_deep && !site.has_curves() { UNASKED_WIDENING } else { 0 };
+        let (widening, stiffens_legs) =
+            (self.widening.steps(None).max(unasked), stiffens_legs && self.is_one_way());
+        Tactics { widening, pairs_legs, stiffens_legs, search, ..staged }
     }
 
     /// The steps of advice that those depend on.

@@ -1,6 +1,7 @@
 //! How much of a session is used up, and what fits into the rest.
 
 use feederwide_model::Instant;
+use feederwide_model::tolerance::DEADLINE;
 use std::time::Duration;
 
 /// However long it has waited, a session has tried everything by this age.
@@ -22,6 +23,10 @@ const CONGESTION: Duration = Duration::from_millis(1500);
 pub(crate) struct TimeLeft {
     /// When this incarnation began on its session.
     started_at: Instant,
+    /// The tree's deadline, once it has heard of that. It is earlier than its own after a restart.
+    pub deadline: Option<Instant>,
+    /// Whether its neighbours have told it which session is the newest.
+    pub is_caught_up: bool,
     /// The least time that news needs to cross the tree, once the tree has formed.
     pub crossing: Option<Duration>,
     /// Whether that is so long that no vote can wait for an answer.
@@ -34,7 +39,15 @@ pub(crate) struct TimeLeft {
 
 impl TimeLeft {
     pub fn new(now: Instant) -> Self {
-        Self { started_at: now, crossing: None, is_deep: false, is_waiting: false, waited: Duration::ZERO }
+        Self {
+            started_at: now,
+            deadline: None,
+            is_caught_up: false,
+            crossing: None,
+            is_deep: false,
+            is_waiting: false,
+            waited: Duration::ZERO,
+        }
     }
 
     pub fn begin_session(&mut self, now: Instant) {
@@ -47,6 +60,12 @@ impl TimeLeft {
 
     pub fn at_age(&self, age: Duration) -> Instant {
         self.started_at + age
+    }
+
+    /// Its own age when the tree's session has this `age`.
+    pub fn of_tree(&self, age: Duration) -> Duration {
+        let own = self.at_age(DEADLINE);
+        age.saturating_sub(own - self.deadline.map_or(own, |deadline| deadline.min(own)))
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -73,6 +92,11 @@ impl TimeLeft {
         self.crossing.map(|crossing| CONGESTION + crossing.mul_f64(ANSWERING_CROSSINGS))
     }
 
+    /// The last age at which the time that is left is [ample](Self::is_ample).
+    pub fn last_ample_age(&self) -> Option<Duration> {
+        self.ample().map(|ample| DEADLINE.saturating_sub(ample))
+    }
+
     /// How long the tree needs to come to rest after a change.
     pub fn settling(&self) -> Option<Duration> {
         self.crossing.map(|crossing| crossing * SETTLING_CROSSINGS)
@@ -84,6 +108,10 @@ impl TimeLeft {
 
     /// Whether an iterate that has not converged in this `time` never will.
     pub fn is_ample(&self, time: Duration) -> bool {
-        self.crossing.is_some_and(|crossing| (crossing * AMPLE_CROSSINGS).max(AMPLE_TIME) <= time)
+        self.ample().is_some_and(|ample| ample <= time)
+    }
+
+    fn ample(&self) -> Option<Duration> {
+        self.crossing.map(|crossing| (crossing * AMPLE_CROSSINGS).max(AMPLE_TIME))
     }
 }

@@ -38,8 +38,6 @@ type LineEnd = crate::line_end::LineEnd<Message, 3>;
 /// A voltage limit has at least this part of its subtree's allowance for complementarity gaps, however small its multiplier.
 const LEAST_PART: f64 = 0.1;
 
-/// The share of the cost tolerance that a deep tree spends on its margin.
-const MARGIN_BUDGET: f64 = 0.4;
 /// The gap of the soft corners is spread over at least this many units of it.
 const LEAST_CHARGED_UNITS: f64 = 0.1;
 
@@ -146,7 +144,6 @@ impl Iterate {
         self.reply_to_children(&step, &solved);
         self.residual = ((self.point.demand - before.demand).xy().norm() / self.scales.subtree.size())
             .max((self.point.supply.z - before.supply.z).abs() / 2.0);
-        let budget_share = if task.is_deep { MARGIN_BUDGET } else { 0.0 };
         for (setpoint, problem) in self.setpoints.iter_mut().zip(&step.devices) {
             *setpoint = problem.setpoint(&self.point.supply.xy());
         }
@@ -156,7 +153,7 @@ impl Iterate {
                 .damping
                 .update(site, &self.premium(&step), &self.setpoints, self.scales.prices, elapsed_s)
                 .contains(&true)
-            | self.scales.update_margin(budget_share, elapsed_s);
+            | self.scales.update_margin(task.approach.has_margin, elapsed_s);
         self.exposure = self.limits.exposure(task, &self.scales, &Leg::BALANCED, self.point.magnitudes());
         self.declared = self.declaration(task, &self.point);
         is_moving
@@ -197,7 +194,8 @@ impl Iterate {
     }
 
     fn penalties(&self, task: Task, line: &Line) -> LimitPenalties {
-        let (gain, widening) = if task.is_deep { (DEEP_GAIN, DEEP_WIDENING) } else { (1.0, 0.0) };
+        let (gain, widening) =
+            if task.approach.looks_ahead { (DEEP_GAIN, DEEP_WIDENING) } else { (1.0, 0.0) };
         let unrest = self.damping.oscillation().max(COLD_WIDENING_SHARE * task.cold_widening);
         // The subproblem limits `rating + v (l - rating²) / (2 rating)`.
         let (rating, v) = (line.i_max_pu.unwrap_or(0.0).max(1e-9), self.point.supply.z.clamp(0.25, 2.0));

@@ -28,7 +28,7 @@ impl Iterate {
         vote: impl Fn(Port, f64) -> Option<SubtreeVote>,
     ) -> Option<(Vec<Power>, Estimate)> {
         let Task { site, forecast, .. } = task;
-        let line = site.line.as_ref().filter(|_| task.is_deep || !task.is_last_call)?;
+        let line = site.line.as_ref().filter(|_| task.approach.looks_ahead || !task.is_last_call)?;
         let above = self.ends[0].received?.response() + energy_price(forecast);
         let load = Triple::new(forecast.load.p, forecast.load.q, 0.0);
 
@@ -87,7 +87,7 @@ impl Iterate {
             if point.is_sane() { point } else { self.point }
         };
         let primal = solve(for_setpoints);
-        let dual = if task.is_deep { solve(for_multipliers) } else { self.point };
+        let dual = if task.approach.looks_ahead { solve(for_multipliers) } else { self.point };
 
         let setpoints = devices.iter().map(|device| device.setpoint(&primal.supply.xy())).collect();
         let supply = dual.supply.xy().push(primal.supply.z);

@@ -48,7 +48,11 @@ impl<const BUSES: usize> Row<BUSES> {
         let solvers = sites.each_ref().map(|site| Solver::new(Method::Curvature, site));
         let mut row = Self { sites, solvers, now: Instant::default(), time_scale: 1 };
         for (bus, solver) in row.solvers.iter_mut().enumerate() {
-            solver.set_deep(is_deep);
+            solver.set_approach(if is_deep {
+                feederwide_model::Approach::ONE_WAY
+            } else {
+                feederwide_model::Approach::PATIENT
+            });
             solver.set_forecast(&forecast_at(bus), row.now);
         }
         row

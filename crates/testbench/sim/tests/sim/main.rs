@@ -43,6 +43,7 @@ mod scripted;
 mod seeds;
 mod shipped;
 mod sites;
+mod slow_links;
 mod split_search;
 mod steppers;
 mod three_bus;

@@ -132,7 +132,7 @@ impl<const D: usize> Iterate<D> {
     ) {
         let site = task.site;
         let (Solved { mut supply, demand, .. }, infeasible_reports) = (solved, self.infeasible_reports());
-        if task.is_deep && !children.is_empty() {
+        if task.approach.looks_ahead && !children.is_empty() {
             penalties.add_current_hinges(&mut supply, &self.point.demand);
         }
         let loaded =

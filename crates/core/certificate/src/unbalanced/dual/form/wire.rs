@@ -46,7 +46,7 @@ impl Form {
     }
 
     pub fn read(input: &mut Reader, centre: &[Phasors; 2]) -> Option<Self> {
-        let (Self { centre, matrix }, _) = Self::zero(centre.each_ref());
+        let (Self { centre, matrix, .. }, _) = Self::zero(centre.each_ref());
         let (size, mut fractions) = (matrix.nrows(), matrix);
         let scales = (0..=centre.len()).map(|_| input.scale()).collect::<Option<Vec<_>>>()?;
         for (row, column) in above_diagonal(size) {
@@ -60,7 +60,7 @@ impl Form {
             fractions[(row.min(column), row.max(column))] * scales[owner(row)] * scales[owner(column)]
         });
         matrix[0] = constant;
-        Some(Self { centre, matrix })
+        Some(Self { centre, matrix, credit: 0.0 })
     }
 }
 
@@ -116,7 +116,7 @@ mod tests {
             let sizes = DVector::from_fn(13, |at, _| 10_f64.powi(exponents[owner(at)]));
             let sizes = &sizes * sizes.transpose();
             let unscaled: DMatrix<f64> = half.transpose() + half + DMatrix::from_diagonal_element(13, 13, 3.0);
-            let form = Form { matrix: unscaled.component_mul(&sizes), centre: Phasors::zeros(6) };
+            let form = Form { matrix: unscaled.component_mul(&sizes), centre: Phasors::zeros(6), credit: 0.0 };
             let mut bytes = Vec::new();
             form.for_wire(&centre, 1.0).unwrap().write(&mut Writer(&mut bytes));
             prop_assert_eq!(bytes.len(), Form::MAX_BYTES);
