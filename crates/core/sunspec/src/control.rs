@@ -169,14 +169,23 @@ impl Control {
         writer.ensure_all(self.timer.map(|timer| (timer, seconds)).as_slice()).await
     }
 
-    /// Of two limits, the one that rises goes first, since a device may refuse a pair that leaves it no power at all.
     pub async fn set_value(&self, writer: &mut Writer<'_>, counts: i32) -> Result<(), Fault> {
+        let values = self.values_for(writer.device, counts).await?;
+        writer.ensure_all(&values).await
+    }
+
+    /// Of two limits, the one that rises goes first, since a device may refuse a pair that leaves it no power at all.
+    pub async fn values_for(
+        &self,
+        device: &mut Connection,
+        counts: i32,
+    ) -> Result<Vec<(Register, i32)>, Fault> {
         let mut values = vec![(self.value, counts)];
         values.extend(self.opposite.map(|opposite| (opposite, -counts)));
-        if counts < writer.device.read(self.value).await? {
+        if counts < device.read(self.value).await? {
             values.reverse();
         }
-        writer.ensure_all(&values).await
+        Ok(values)
     }
 
     pub async fn enable(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {

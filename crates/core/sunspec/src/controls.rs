@@ -430,26 +430,30 @@ impl Controls {
         std::iter::once(&self.real).chain(&self.reactive)
     }
 
-    /// Changes both powers of a setpoint that is in force in one write, if the device takes that.
+    /// Changes both powers of a setpoint that is in force in one write or one burst, if the device takes either.
     async fn overwrite(
         &self,
         writer: &mut Writer<'_>,
         setpoint: Setpoint,
         shed_mw: Option<f64>,
     ) -> Result<(), Fault> {
-        let (real, Some(reactive)) = (&self.real, self.spanned_reactive()) else { return Ok(()) };
-        if writer.quirks.takes_spans == Some(true)
-            && real.read(writer.device).await?.is_set_up
-            && reactive.read(writer.device).await?.is_set_up
-        {
-            let mut values = [
-                (real.enable, ENABLED),
-                (real.value, real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?),
-                (reactive.enable, ENABLED),
-                (reactive.value, reactive.counts_of(setpoint.q)?),
-            ];
+        let (real, Some(reactive), None) = (&self.real, &self.reactive, self.real.cap) else { return Ok(()) };
+        if !real.read(writer.device).await?.is_set_up || !reactive.read(writer.device).await?.is_set_up {
+            return Ok(());
+        }
+        let (p, q) = (real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?, reactive.counts_of(setpoint.q)?);
+        if writer.quirks.takes_spans == Some(true) && self.spanned_reactive().is_some() {
+            let mut values =
+                [(real.enable, ENABLED), (real.value, p), (reactive.enable, ENABLED), (reactive.value, q)];
             values.sort_by_key(|(register, _)| register.address);
-            writer.try_span(&values, |quirks| &mut quirks.takes_whole_setpoints).await?;
+            if writer.try_span(&values, |quirks| &mut quirks.takes_whole_setpoints).await? {
+                return Ok(());
+            }
+        }
+        if writer.device.line.takes_bursts() {
+            let mut values = real.values_for(writer.device, p).await?;
+            values.push((reactive.value, q));
+            writer.set_together(&values).await?;
         }
         Ok(())
     }

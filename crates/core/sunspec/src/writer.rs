@@ -159,35 +159,37 @@ impl Writer<'_> {
         sent
     }
 
-    /// Writes each of these switches in turn, and in one burst if the line takes that.
-    pub async fn set_together(&mut self, switches: &[(Register, i32)]) -> Result<(), Fault> {
-        let may_burst = switches.len() > 1 && self.device.line.takes_bursts();
+    /// Writes each of these registers in turn, and in one burst if the line takes that.
+    pub async fn set_together(&mut self, values: &[(Register, i32)]) -> Result<(), Fault> {
+        let may_burst = values.len() > 1 && self.device.line.takes_bursts();
         let Some(needs_function_6) = self.quirks.needs_function_6.filter(|_| may_burst) else {
-            for &(switch, value) in switches {
-                self.set(switch, value).await?;
+            for &(register, value) in values {
+                self.set(register, value).await?;
             }
             return Ok(());
         };
-        let call = |&(Register { address, .. }, value): &(Register, i32)| match needs_function_6 {
-            true => Call::WriteOne { address, word: value as u16 },
-            false => Call::WriteMany { address, words: vec![value as u16] },
+        let call = |&(register, value): &(Register, i32)| match Vec::from_iter(register.encode(value)) {
+            words if needs_function_6 && words.len() == 1 => {
+                Call::WriteOne { address: register.address, word: words[0] }
+            }
+            words => Call::WriteMany { address: register.address, words },
         };
         let is_ours = self.is_ours().await?;
         let (asked, line) = (self.device.forget().unwrap_or_default(), &*self.device.line);
         let fuse = line.light_fuse()?;
         self.check(is_ours, asked)?;
         let settled = Writes::Settled.max(std::mem::replace(self.writes, Writes::InDoubt));
-        let answers = line.call_together(switches.iter().map(call).collect()).await;
+        let answers = line.call_together(values.iter().map(call).collect()).await;
         drop(fuse);
-        if let Some((error, (switch, _))) =
-            answers.iter().zip(switches).find_map(|(it, of)| Some((it.clone().err()?, of)))
+        if let Some((error, (register, _))) =
+            answers.iter().zip(values).find_map(|(it, of)| Some((it.clone().err()?, of)))
         {
             if answers.iter().all(|answer| answer.as_ref().err().is_none_or(CallError::is_final)) {
                 *self.writes = settled;
             }
-            return Err(Fault::Modbus { verb: "write", point: switch.name, error });
+            return Err(Fault::Modbus { verb: "write", point: register.name, error });
         }
-        self.read_back(switches, settled).await
+        self.read_back(values, settled).await
     }
 
     /// Whatever a successor has changed stops a request that was paused halfway, even if the marks have come round.

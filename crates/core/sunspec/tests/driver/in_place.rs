@@ -32,10 +32,11 @@ fn is_confirmed(bench: &Bench) -> bool {
 }
 
 #[test]
-fn it_is_never_without_a_setpoint_and_takes_both_powers_in_one_write_if_it_can() {
-    for takes_spans in [true, false] {
+fn it_is_never_without_a_setpoint_and_takes_both_powers_in_one_write_or_burst_if_it_can() {
+    for (takes_spans, takes_bursts) in [(true, false), (false, true), (false, false)] {
         let (rig, read_only) = (Rig::new(), at(CONTROLS, Model704::W_SET_RVRT_REM));
         rig.served().rule = Box::new(move |span| takes_spans || !span.contains(&read_only));
+        rig.served().takes_bursts = takes_bursts;
         let mut bench = putting_off(&rig);
         bench.supervisor.go_on(TICKET, Sequel::InPlace(Session(2)));
         bench.run(1.0);
@@ -43,7 +44,7 @@ fn it_is_never_without_a_setpoint_and_takes_both_powers_in_one_write_if_it_can()
             Vec::from_iter(rig.served().history.iter().map(|words| powers(words).map(Option::unwrap)));
         seen.retain(|&powers| powers != [1000, 2000]);
         seen.dedup();
-        assert_eq!(seen, [[3000, 2000], [3000, 4000]][usize::from(takes_spans)..]);
+        assert_eq!(seen, [[3000, 2000], [3000, 4000]][usize::from(takes_spans || takes_bursts)..]);
         assert!(is_confirmed(&bench));
     }
 }

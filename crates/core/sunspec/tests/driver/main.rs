@@ -95,6 +95,7 @@ struct Served {
     /// Whether a write to these addresses is taken.
     rule: Box<dyn FnMut(Range<usize>) -> bool + Send>,
     objection: Objection,
+    takes_bursts: bool,
     requests: usize,
     write_time: Duration,
     /// After this many writes, something else changes this register.
@@ -159,6 +160,20 @@ impl Line for Rig {
         })
     }
 
+    fn takes_bursts(&self) -> bool {
+        self.served().takes_bursts
+    }
+
+    /// The history has only the end of a burst, since no kill falls within it.
+    fn call_together(&self, calls: Vec<Call>) -> Pending<'_, Vec<Result<(), CallError>>> {
+        let mut served = self.served();
+        let before = served.history.len();
+        let answers = Vec::from_iter(calls.into_iter().map(|call| served.respond(call).map(drop)));
+        let last = served.history.len().saturating_sub(1);
+        served.history.drain(before.min(last)..last);
+        Box::pin(async move { answers })
+    }
+
     fn light_fuse(&self) -> Result<Box<dyn Send + '_>, Fault> {
         Ok(Box::new(()))
     }
@@ -170,6 +185,7 @@ impl Rig {
             words: registers(),
             rule: Box::new(|_| true),
             objection: Box::new(|_| None),
+            takes_bursts: false,
             requests: 0,
             write_time: Duration::ZERO,
             overwrite: None,
