@@ -151,6 +151,8 @@ pub struct Reading {
     pub reading_time: Duration,
     /// Whether it closes a connection that is left idle, once that has been tested.
     pub drops_idle: Option<bool>,
+    /// When a stepper's connection was opened, unless it takes turns with others.
+    pub connected_at: Option<Instant>,
     /// Its serial number, if it gives one.
     pub serial: Option<String>,
     /// Whether a stepper is under its own control, or an operator's.

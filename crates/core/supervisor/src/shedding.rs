@@ -73,6 +73,14 @@ impl Shedding {
         }
     }
 
+    /// A cap that has held it at `mw` is changed. Its curve has followed the voltage meanwhile, and takes 20 s to return. So it
+    /// comes back as if it had shed that far, and only as its voltage allows.
+    pub fn come_back_from(&mut self, mw: f64, now: Instant) {
+        if self.rating_mw.is_some() {
+            (self.shed_mw, self.stepped_at) = (Some(mw), now);
+        }
+    }
+
     /// When the next step is due, unless there is nothing to shed, to give back or to watch.
     pub fn due(&self, now: Instant) -> Option<Instant> {
         let is_overloaded = self.fresh(now).is_some_and(|overload| overload.share > 0.0);

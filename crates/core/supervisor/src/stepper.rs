@@ -93,6 +93,10 @@ pub(crate) struct StepperVisits {
     blocked_since: Option<Instant>,
     /// The terms under which the lease was last held and when, if that still counts.
     licence: Option<(Terms, Instant)>,
+    /// When the connection was opened over which it was last read for its order, and when that last had to be done anew.
+    /// It is never idle meanwhile, so that is the trace of a pause which no clock shows.
+    connected_at: Option<Instant>,
+    reconnected_at: Option<Instant>,
     /// Whether it has no order, and no step of any incarnation can still be under way.
     is_still: bool,
     pub reporter: Reporter,
@@ -153,6 +157,8 @@ impl StepperVisits {
             needs_reading: false,
             blocked_since: None,
             licence: None,
+            connected_at: None,
+            reconnected_at: None,
             is_still: false,
             reporter: Reporter::new(position, stepper.id, now),
         }
@@ -219,7 +225,7 @@ impl StepperVisits {
         if std::mem::replace(&mut self.goal, goal).or(unfinished) != goal {
             self.spare_if_doubted();
         }
-        self.needs_reading = true;
+        (self.needs_reading, self.connected_at) = (true, None);
         self.permit.lost();
     }
 
@@ -400,6 +406,10 @@ impl StepperVisits {
     fn take_reading(&mut self, reading: &Reading, asked: Instant, is_alone: bool, turn: &mut Turn) {
         let (at, now) = (reading.contents.position, turn.now);
         self.permit.found(reading.contents, now);
+        let former = std::mem::replace(&mut self.connected_at, self.goal.and(reading.connected_at));
+        if former.is_some() && former < self.connected_at {
+            self.reconnected_at = self.connected_at;
+        }
         (self.parked_at, self.has_leapt) = ((!reading.is_local).then_some(at), false);
         if let Some(step) = self.step.take_if(|step| step.from != at || step.due <= asked) {
             self.end_step(step, at, now);
@@ -468,7 +478,8 @@ impl StepperVisits {
     /// Until when a step may be sent that rests on a reading of just now, if at all.
     fn may_step_until(&self, terms: Terms, now: Instant) -> Option<Instant> {
         let has_listened = self.blocked_since.is_some_and(|since| since + LISTENING <= now);
-        let licensed = (self.licence.is_some() && has_listened).then_some(now + SENT_WITHIN);
+        let is_unpaused = self.licence.is_some_and(|(held, _)| self.reconnected_at < Some(held.confirmed_at));
+        let licensed = (is_unpaused && has_listened).then_some(now + SENT_WITHIN);
         self.permit.allows_change(terms, now).then_some(terms.change_until).or(licensed)
     }
 

@@ -431,11 +431,14 @@ fn known_issue_a_lost_disk_before_the_step_back_leaves_a_frozen_indicator_wrong(
     assert_eq!(errors[7], 0, "it stays away from where it is proved");
 }
 
-/// The only witness stops as the commit arrives, and the lease ends 3 s later.
+/// The only witness stops as the commit arrives, and the lease ends 3 s later. A pause then shows only in the connection.
 #[test]
-fn without_standbys_a_commit_s_steps_need_no_further_word_of_a_neighbour_unless_there_is_a_rival() {
+fn without_standbys_a_commit_s_steps_need_no_further_word_of_a_neighbour_unless_there_is_a_rival_or_a_pause()
+{
     let at = |tenths: u64| Instant::default() + Duration::from_millis(100 * tenths);
-    for (is_unrivalled, position) in [(true, 3), (false, 0)] {
+    for (is_unrivalled, paused_at, position) in
+        [(true, 900, 3), (false, 900, 0), (true, 310, 0), (true, 330, 1)]
+    {
         let mut world = World::new();
         for now in (0..900).map(at) {
             if now == at(300) {
@@ -460,7 +463,10 @@ fn without_standbys_a_commit_s_steps_need_no_further_word_of_a_neighbour_unless_
                             world.position = to;
                         }
                         let contents = Contents { position: world.position, ..Contents::default() };
-                        world.supervisor.on_answer(0, Ok(Reading { contents, ..Reading::default() }));
+                        let connected_at = [paused_at, 300, 0].map(at).into_iter().find(|&at| at <= now);
+                        world
+                            .supervisor
+                            .on_answer(0, Ok(Reading { contents, connected_at, ..Reading::default() }));
                     }
                     Output::Record(..) => world.supervisor.on_saved(),
                     _ => {}

@@ -86,6 +86,12 @@ impl DeviceVisits {
         if wanted == self.restrained.wanted {
             return;
         }
+        if let (Goal::Hold(_, setpoint), Some(mw)) = (self.goal(), self.adjusted.read)
+            && self.found.is_following
+            && setpoint.slope > 0.0
+        {
+            self.shedding.come_back_from(mw, now);
+        }
         let was_barred = self.restrained.bars_setpoints();
         self.restrained =
             Restrained { wanted, since: now, is_read_back: false, was_within: None, ..self.restrained };

@@ -343,7 +343,12 @@ impl Route {
     /// through shows that there has been no long pause since. Units that take turns would each wait anew, so for them it is
     /// only the time when their visit `began`.
     pub fn unpaused_since(&self, began: Instant) -> Instant {
-        if self.is_narrowed() { began } else { self.connected_at }
+        self.own_connection_since().unwrap_or(began)
+    }
+
+    /// When its connection was opened, unless it takes turns.
+    pub fn own_connection_since(&self) -> Option<Instant> {
+        (!self.is_narrowed()).then_some(self.connected_at)
     }
 
     /// Whether the gateway closes idle connections, once that is known.

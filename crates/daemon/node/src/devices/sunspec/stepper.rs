@@ -25,7 +25,7 @@ pub(super) async fn serve(
         let outcome = carry_out(&stepper, &mut route, request, &extension, visited_at, &mut writes).await;
         let outcome = outcome.map(|(reading, connection)| {
             open = Some(connection);
-            Reading { drops_idle: route.drops_idle(), ..reading }
+            Reading { drops_idle: route.drops_idle(), connected_at: route.own_connection_since(), ..reading }
         });
         answers.send(stepper.device, outcome.map_err(|fault| Failure { cause: fault.cause(), writes }));
     }
