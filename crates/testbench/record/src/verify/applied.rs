@@ -62,7 +62,10 @@ fn is_with_all_obeying(
         upsets_s.filter(|&time_s| span_s.start < time_s && time_s < span_s.end).chain([span_s.end]);
     ends_s.any(|end_s| {
         let lately_s = span_s.start.max(end_s - SETTLING_S)..end_s;
-        !allowances.orders().any(|order| super::orders::overrides(history, own, order, &lately_s))
+        // A curve has followed the voltage under a cap, and must settle after its lifting as after any order.
+        let has_curves = own.orders.iter().any(|order| order.setpoint.slope > 0.0);
+        let capped_s = if has_curves { end_s - SETTLING_S..end_s } else { lately_s.clone() };
+        !allowances.orders().any(|order| super::orders::overrides(history, own, order, &capped_s))
             && devices_obey(history, own, lately_s)
             && steppers_obey(history, own, end_s)
     })

@@ -93,7 +93,10 @@ fn released_for(
 ) -> impl Iterator<Item = Session> {
     let bus = history.device(device).1;
     let mut moves = history.moves.iter().filter(move |event| event.bus == bus);
-    let last = moves.clone().rfind(|event| event.time_s <= time_s);
+    // The order to overwrite stands for a release too, since a device may yet be released in the plain way.
+    let last = moves
+        .clone()
+        .rfind(|event| event.time_s <= time_s && !(event.is_in_place && event.kind == Kind::Apply));
     let was_decided = |next: &&Event| {
         history.sessions[&next.session]
             .events

@@ -58,8 +58,10 @@ fn follow(
         let had_time = allowances.period_s >= DEADLINE.as_secs_f64();
         let is_excused = || {
             let span_s = faults.since_issue(session, DEADLINE.as_secs_f64());
-            let is_in_time =
-                |event: &Event| event.bus == bus && event.kind == Kind::Apply && event.time_s <= span_s.end;
+            let is_in_time = |event: &Event| {
+                (event.bus, event.kind, event.is_in_place) == (bus, Kind::Apply, false)
+                    && event.time_s <= span_s.end
+            };
             let is_late = !own.events.iter().any(is_in_time);
             (is_late && faults.hit_tree(span_s))
                 || faults.hit_devices(bus, faults.since_issue(session, allowances.period_s))
