@@ -1,7 +1,7 @@
 # What a dark site holds
 
 A device holds only what its bus has voted for in some commit. So a standby needs no more than an unbroken chain of commits, and each vote now names the one that it follows.
-The chain begins at the client's session 1. That costs no message and no wait, and shows no machine anything that it did not see before.
+The chain begins at [the session that the publisher calls the first](winning-back.md#a-new-fleet). That costs no message and no wait, and shows no machine anything that it did not see before.
 A regulator or capacitor that has never been read still fails its tree, and so can one very weak service with the setpoints that it really holds.
 
 ## The problem

@@ -167,6 +167,9 @@ pub fn run(args: &Args) -> Result<Exit> {
     }
     let bundles = division.provision(&transaction.aside(&args.out)?, &settings)?;
     Numbering::write(&names, &transaction.aside(&args.out)?)?;
+    if args.first_fleet || args.bench {
+        feederwide_provision::Roster::mark_as_new(&transaction.aside(&args.out)?)?;
+    }
     let emulation = args.emulate.then_some(EmulationConfig {
         profile: args.links,
         layout: args.layout,
@@ -202,6 +205,14 @@ pub fn run(args: &Args) -> Result<Exit> {
         report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));
     }
     if let Some(renumbered) = &renumbered {
+        let all = feederwide_provision::Renumberings::after(
+            replaced,
+            renumbered,
+            &division,
+            &names,
+            feederwide_publish::now_unix_s() as i64,
+        )?;
+        all.write(&transaction.aside(&args.out)?)?;
         report.extend(carry_orders_over(replaced, &transaction.aside(&args.out)?, renumbered)?);
     }
     report.extend(warning_of_exposure(&division).or_else(|| warning_of_whole_tree(&division)));

@@ -10,7 +10,7 @@ use feederwide_node::mqtt::Topic;
 use feederwide_node::{Heading, Submission};
 use feederwide_publish::{
     Batch, Earlier, Fleet, Loads, Memory, Outcome, Request, SunSources, Verdict, now_unix_s,
-    plan_for_high_sun,
+    plan_for_high_sun, stay_new_if_unsent,
 };
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -111,6 +111,9 @@ pub fn run(args: &Args) -> Result<Exit> {
     let outcomes = route.deliver(&fleet, &batches, Duration::from_secs(args.wait_s.into()));
     or_forget(memory.note(&forecast, outcomes.as_ref().map_or(&[], |outcomes| &outcomes[0])));
     let outcomes = outcomes?;
+    or_forget(stay_new_if_unsent(&forecast, &outcomes[0], &args.hosts.memory_dir()));
+    let saved = fleet.names().zip(&outcomes[0]).filter(|(_, outcome)| matches!(outcome, Outcome::Saved(_)));
+    or_forget(memory.note_met(saved.map(|(name, _)| name), now_unix_s()));
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         print_outcomes(&fleet, batch, outcomes)?;
     }
@@ -167,6 +170,7 @@ impl Args {
             loss_price: Some(self.loss_price),
             issued_unix_s: self.issued_unix_s.or(Some(0.0)),
             edition: None,
+            is_first: false,
             jump_factor: None,
             trees: None,
             buses: None,
@@ -197,9 +201,10 @@ impl Args {
                 let sun = self.plan(fleet, clients, &mut planned, memory)?;
                 // The 60 seconds begin only now.
                 let now_unix_s = now_unix_s();
-                let forecast = request.issue(planned, now_unix_s);
+                let mut forecast = request.issue(planned, now_unix_s);
                 // A table that cannot be sent must not take the number.
                 tables.batches(fleet, &forecast)?;
+                fleet.tell_if_first(&mut forecast, &self.hosts.memory_dir());
                 match or_forget(memory.save(&request, &forecast, sun.as_ref(), now_unix_s)) {
                     Some(earlier) => earlier,
                     None => return Ok(Ok(forecast)),

@@ -187,12 +187,10 @@ fn a_disk_from_before_the_hand_back_of_a_removed_device_still_starts() {
 }
 
 #[test]
-#[should_panic(expected = "it keeps the cap")]
-fn known_issue_an_inverter_that_is_removed_without_a_hand_back_keeps_its_fallback_cap() {
+fn an_inverter_is_not_removed_while_it_would_keep_its_fallback_cap() {
     let (bench, host, inverters) = with_devices(&[("solar", "704"), ("solar capped at 300", "704-capped")]);
-    bench.succeed("change case --bundles bundles --remove-device 1");
-    let [both, first] = [2, 1].map(|count| inverters.units(host.ip(), 0..count));
-    host.edit("node.toml", |text| text.replace(&both, &first));
+    bench.refuses("change case --bundles bundles --remove-device 1", "device 1 would keep its fallback cap");
+    remove_second_device(&bench, &host, &inverters);
     reload(&host);
     wait_until("its setpoint has ended", || inverters.look()[1].p.is_none());
     assert_eq!(inverters.look()[1].cap, None, "it keeps the cap");

@@ -261,8 +261,7 @@ fn a_first_table_needs_a_row_for_each_load_of_the_case() {
 }
 
 #[test]
-#[should_panic(expected = "it is refused")]
-fn known_issue_a_node_with_an_empty_disk_takes_a_forecast_that_lacks_a_load() {
+fn a_node_with_an_empty_disk_refuses_a_forecast_that_lacks_a_load() {
     let bench = Bench::new(1);
     let host = bench.fleet(1, "--links lan").remove(0);
     let query = format!("?session=1&energy_price=80&loss_price=50&{}", bench.issue_and_trees(0.0));

@@ -49,6 +49,9 @@ pub struct ForecastRecord {
     pub forecast: Forecast,
     /// The table that it was cut from. Only buses with the same one commit together. That of a provisional one is ignored.
     pub edition: Edition,
+    /// Whether the client knows that the fleet has had no session before this one.
+    #[serde(default)]
+    pub is_first: bool,
 }
 
 impl ForecastRecord {
@@ -61,7 +64,7 @@ impl ForecastRecord {
         forecast: Forecast,
     ) -> Self {
         let devices = site.devices.iter().map(|device| device.id).collect();
-        Self { kind, issued, trees, devices, forecast, edition: Edition::default() }
+        Self { kind, issued, trees, devices, forecast, edition: Edition::default(), is_first: false }
     }
 
     /// The session that it starts, if it is a real one.
@@ -334,7 +337,15 @@ mod tests {
     fn real(session: u32, issued_s: i64, energy_price: f64) -> ForecastRecord {
         let forecast = Forecast { session: Session(session), energy_price, ..Forecast::default() };
         let (kind, issued) = (ForecastKind::Real, UnixTime::from_micros((1000 + issued_s) * 1_000_000));
-        ForecastRecord { kind, issued, trees: Vec::new(), devices: Vec::new(), forecast, edition: Edition(0) }
+        ForecastRecord {
+            kind,
+            issued,
+            trees: Vec::new(),
+            devices: Vec::new(),
+            forecast,
+            edition: Edition(0),
+            is_first: false,
+        }
     }
 
     fn now() -> UnixTime {

@@ -78,6 +78,7 @@ async fn post_when_due(
             }
             forecast.issued_unix_s = Some(opens.duration_since(UNIX_EPOCH)?.as_secs_f64());
             forecast.edition = Some(format!("session {} of the case", forecast.session));
+            forecast.is_first = forecast.kind() == ForecastKind::Real && forecast.session == Session(1);
             keep_delivered(client, &forecast, instant(closes)).await?;
         }
     }

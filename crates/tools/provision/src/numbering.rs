@@ -19,7 +19,7 @@ const HAND_WRITTEN: &str = "`units` and `steppers` in each node.toml";
 pub struct Numbering {
     path: PathBuf,
     /// Deleting the file is how an operator says that the units have been renumbered too.
-    names: Option<Names>,
+    pub(crate) names: Option<Names>,
 }
 
 /// The numbers that have left their devices or buses, or have gone to others.

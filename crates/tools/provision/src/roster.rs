@@ -20,6 +20,8 @@ use std::path::{Path, PathBuf};
 
 /// The file beside the bundles that lists the hosts. Each change of the network rewrites it.
 pub const ROSTER_FILE: &str = "roster.json";
+/// The file beside the roster of a fleet that has had no predecessor and no session. Its first publisher removes it.
+pub const NEW_FLEET_FILE: &str = "new-fleet";
 const LOADS_FILE: &str = "loads.json";
 const TOKENS_FILE: &str = "tokens.json";
 const TREES_FILE: &str = "trees";
@@ -84,6 +86,13 @@ impl Roster {
         Ok(if path.try_exists()? { files::read_json(&path)? } else { BTreeSet::new() })
     }
 
+    /// Writes the [`NEW_FLEET_FILE`] into `dir`.
+    pub fn mark_as_new(dir: &Path) -> Result<()> {
+        let text =
+            "This fleet has had no session. Move this file to its publisher, and never copy or restore it.\n";
+        Ok(files::write_text(&dir.join(NEW_FLEET_FILE), text, PUBLIC)?)
+    }
+
     /// Reads the tokens in `dir`, by the names of their hosts.
     pub fn read_tokens(dir: &Path) -> Result<BTreeMap<String, String>> {
         Ok(files::read_json(&dir.join(TOKENS_FILE))?)
@@ -116,7 +125,7 @@ impl Division<'_> {
         });
         let roster = Roster { hosts, buses, unsupplied, batteries, solar, flex };
         files::write_json(&dir.join(ROSTER_FILE), &roster, PUBLIC)?;
-        files::write_json(&dir.join(LOADS_FILE), &self.loaded_buses(), PUBLIC)?;
+        files::write_json(&dir.join(LOADS_FILE), &self.loaded_among(&all), PUBLIC)?;
 
         let (mut tokens, mut read_tokens) = (BTreeMap::new(), BTreeMap::new());
         for host in self.hosts.iter().filter(|host| !host.is_retired()) {
@@ -132,15 +141,13 @@ impl Division<'_> {
         Ok(files::write_text(&dir.join(TREES_FILE), &(numbers.join(",") + "\n"), PUBLIC)?)
     }
 
-    fn loaded_buses(&self) -> BTreeSet<BusId> {
+    /// Those of these buses that have a load in every session.
+    pub(crate) fn loaded_among(&self, buses: &[usize]) -> BTreeSet<BusId> {
         let has_load = |bus: usize| {
             let loads = self.case.sessions().map(|session| self.case.conditions(session).loads[bus]);
             loads.map(|load| load != Default::default()).min() == Some(true)
         };
-        (0..self.case.sites().len())
-            .filter(|&bus| has_load(bus))
-            .map(|bus| self.case.sites()[bus].bus)
-            .collect()
+        buses.iter().copied().filter(|&bus| has_load(bus)).map(|bus| self.case.sites()[bus].bus).collect()
     }
 
     fn recipient(&self, host: usize) -> Option<Recipient> {

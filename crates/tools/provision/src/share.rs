@@ -115,8 +115,10 @@ impl Division<'_> {
         let site_revisions = site_revisions(old, &self.sites, this);
         let mut fleet_keys = FleetKeys::kept_from(old, generator);
         fleet_keys.complete(&parts);
+        let names_loads = old.values().all(|share| share.part.loaded.is_some());
         let share = |(host, mut part): (HostId, Part)| {
             part.revision = if old.is_empty() { 0 } else { this };
+            part.loaded = names_loads.then(|| self.loaded_among(&self.runnable_on[host.0 as usize]));
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
             part.revisions = part.sites.iter().filter_map(altered).collect();
             let is_kept = |bus: &BusId| keepers.get(bus) == Some(&host);
@@ -258,6 +260,7 @@ impl Division<'_> {
             planning: (buses.iter())
                 .filter_map(|&bus| Some((sites[bus].bus, planning.get(&bus)?.clone())))
                 .collect(),
+            loaded: None,
             handed_back_at: BTreeMap::new(),
             released: BTreeSet::new(),
             inherited_untimed: BTreeSet::new(),

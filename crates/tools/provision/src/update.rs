@@ -205,6 +205,18 @@ impl<'a> Update<'a> {
         &self.to_hand_back
     }
 
+    /// The devices that this takes out, and in which a host may have left a fallback cap or curve.
+    pub fn removed_with_fallbacks(&self) -> BTreeSet<DeviceId> {
+        let tables = self.old.values().filter_map(Share::table);
+        let is_driven = |id| {
+            tables
+                .clone()
+                .any(|it| matches!(it, DevicesConfig::Sunspec(table) if table.unit_of(id).is_some()))
+        };
+        let kept = self.removed_devices().into_iter().filter(|it| it.fallback_mw.is_some() || it.has_curve());
+        kept.map(|device| device.id).filter(|&id| is_driven(id)).collect()
+    }
+
     /// The longest timers so far and the register's, if they differ.
     pub fn new_timers(&self) -> Option<[Timers; 2]> {
         let DevicesConfig::Sunspec(table) = self.division.tables.values().next()? else { return None };

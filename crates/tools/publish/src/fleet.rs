@@ -2,13 +2,13 @@
 
 use crate::Outcome;
 use anyhow::{Result, ensure};
-use feederwide_model::{BusId, DeviceId, DeviceKind, Fingerprint, Forecast, HostId, Peaks};
+use feederwide_model::{BusId, Connection, DeviceId, DeviceKind, Fingerprint, Forecast, HostId, Peaks};
 use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission, packing};
-use feederwide_provision::{Recipient, Roster};
+use feederwide_provision::{Recipient, Renumberings, Roster};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// A shorter body is not packed. It costs little more than its connection, and stays readable at a broker.
 const PLAIN_BYTES_MAX: usize = 12 << 10;
@@ -16,6 +16,8 @@ const PLAIN_BYTES_MAX: usize = 12 << 10;
 /// The hosts that forecasts go to.
 #[derive(Clone)]
 pub struct Fleet {
+    /// The folder of its roster.
+    pub(crate) dir: PathBuf,
     pub(crate) hosts: Vec<Recipient>,
     pub(crate) buses: Vec<RowsWanted>,
     unsupplied: BTreeSet<BusId>,
@@ -26,6 +28,8 @@ pub struct Fleet {
     flex: BTreeSet<DeviceId>,
     /// The buses with supply that have a load in every session of the case.
     pub(crate) loaded: BTreeSet<BusId>,
+    /// How its devices' numbers have changed.
+    pub renumberings: Renumberings,
     /// Whether a table needs no row for those, until it has had one.
     pub allows_missing_loads: bool,
     /// Each host's place in `hosts`.
@@ -59,6 +63,7 @@ impl Fleet {
         let places = hosts.iter().map(|host| host.number).zip(0..).collect();
         let loaded = &Roster::read_loaded(dir)? & &buses.iter().map(|wanted| wanted.bus).collect();
         Ok(Self {
+            dir: dir.to_owned(),
             places,
             hosts,
             buses,
@@ -67,6 +72,7 @@ impl Fleet {
             solar,
             flex,
             loaded,
+            renumberings: Renumberings::read(dir)?,
             allows_missing_loads: false,
         })
     }
@@ -206,6 +212,17 @@ impl Fleet {
         let mut rows_of = HashMap::<BusId, Vec<Row>>::new();
         whole.rows.iter().for_each(|row| rows_of.entry(row.bus).or_default().push(*row));
         let wanted = HashMap::<_, _>::from_iter(self.buses.iter().map(|wanted| (wanted.bus, wanted)));
+        // The table has been allowed to lack these, but a node that has had no forecast would not know that.
+        for bus in &self.loaded - &whole.buses_with_load_rows() {
+            let connection =
+                wanted[&bus].phases.as_ref().map(|phases| Connection::Ground(phases.digits()[0]));
+            rows_of.entry(bus).or_default().push(Row {
+                bus,
+                connection,
+                q_kvar: Some(0.0),
+                ..Row::default()
+            });
+        }
         let body = |host: &Recipient| {
             let rows = host.buses.iter().filter_map(|bus| rows_of.get(bus)).flatten().copied().collect();
             let (buses, trees) = (Some(host.buses.iter().copied().collect()), host.trees.clone());
@@ -220,6 +237,7 @@ impl Fleet {
                 jump_ratio,
                 rows,
                 edition: whole.edition.clone(),
+                is_first: whole.is_first,
                 flow_limits: whole
                     .flow_limits
                     .iter()

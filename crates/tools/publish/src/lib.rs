@@ -5,6 +5,7 @@
 //!
 //! The [`Memory`] gives each session one forecast, which is saved before it is delivered.
 
+mod first;
 mod fleet;
 mod http;
 mod loads;
@@ -15,6 +16,7 @@ mod sun;
 mod table;
 mod verdict;
 
+pub use first::stay_new_if_unsent;
 pub use fleet::{Batch, Fleet};
 pub use http::{clients_of, over_http};
 pub use loads::Loads;

@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use feederwide_grid::planning::SunMemory;
 use feederwide_model::{Session, SessionId, UnixTime};
 use feederwide_node::Submission;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior, params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -29,6 +30,7 @@ const SCHEMA: &str = "
         forecast TEXT NOT NULL,
         PRIMARY KEY (issued_ms, number)
     );
+    CREATE TABLE IF NOT EXISTS met (host TEXT PRIMARY KEY, unix_s INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS sun (only INTEGER PRIMARY KEY CHECK (only = 0), readings TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS loads (only INTEGER PRIMARY KEY CHECK (only = 0), buses TEXT NOT NULL);";
 
@@ -184,6 +186,26 @@ impl Memory {
             )?;
         }
         Ok(())
+    }
+
+    /// Notes that these `hosts` have a disk by this time, unless that is known of an earlier one.
+    pub fn note_met<'a>(&mut self, hosts: impl Iterator<Item = &'a str>, unix_s: f64) -> Result<()> {
+        let transaction = self.0.transaction()?;
+        for host in hosts {
+            let mut note = transaction.prepare_cached("INSERT OR IGNORE INTO met VALUES (?, ?)")?;
+            note.execute(params![host, unix_s.ceil() as i64])?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    /// What the memory in `dir` has [noted](Self::note_met) so, if there is one that can be read.
+    pub fn read_met(dir: &Path) -> BTreeMap<String, i64> {
+        let read = || {
+            let connection = Connection::open_with_flags(dir.join(FILE), OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+            let mut query = connection.prepare("SELECT host, unix_s FROM met")?;
+            query.query_map([], |row| row.try_into())?.collect::<rusqlite::Result<_>>()
+        };
+        read().unwrap_or_default()
     }
 
     /// The loads of the sessions that hosts have taken.

@@ -109,10 +109,13 @@ impl Sessions {
                 withheld,
                 now_s,
             )?;
-            let next = next.map(|next| match spared {
+            let mut next = next.map(|next| match spared {
                 Some(spared) => next.repairing(&issue, spared),
                 None => next,
             });
+            if let Some(next) = &mut next {
+                fleet.tell_if_first(&mut next.forecast, &settings.memory);
+            }
             match next {
                 Some(next) if ledger.save(&next, newest_s)? => issue = next,
                 _ => return Ok(()),

@@ -1,7 +1,7 @@
 //! `feederwide change`
 
+mod hand_back;
 mod report;
-mod untimed;
 
 use crate::exit::{Exit, bad_input};
 use crate::folders;
@@ -9,15 +9,16 @@ use crate::scenario::unsupplied_note;
 use crate::standing_orders::{check_removal, check_renumbering};
 use anyhow::{Context, Result};
 use feederwide_client::{Client, ask_all};
-use feederwide_grid::{Change, DraftError, Fields, Names};
+use feederwide_grid::{Change, DraftError, Fields};
 use feederwide_model::{BusId, DeviceId};
 use feederwide_provision::{
-    Grouping, Host, Inquiry, NewDevices, Numbering, REGISTER_FILE, Register, Renumbered, Request, Update,
-    hosts_in,
+    Grouping, Host, Inquiry, NewDevices, Numbering, REGISTER_FILE, Register, Renumbered, Renumberings,
+    Request, Update, hosts_in,
 };
+use feederwide_publish::now_unix_s;
 use feederwided::access::Access;
 use report::{remarks_on_hosts, report, warnings_of_groups};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -41,7 +42,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST", num_args = 1.., requires = "bundles")]
     vouch_for: Vec<String>,
     /// These devices have been seen to on site, so they may be removed although an order caps them, or although they are
-    /// `untimed` and no host shows them handed back.
+    /// `untimed` or have a fallback, and no host shows them handed back.
     // Gains removing one that is silent or was never driven, so there is no gain to measure. Off since nothing would end
     // a setpoint that it still holds. Give it only when a refusal names it, and it is true. See journal/devices-without-timers.md.
     #[arg(long, value_name = "DEVICE", value_delimiter = ',', requires = "bundles")]
@@ -141,7 +142,7 @@ fn make(args: &Args) -> Result<Exit> {
         DraftError::Copy(_) => error.into(),
     })?;
     let (names, mut remarks) = (draft.names(), Vec::from_iter(unsupplied_note(&draft.case)));
-    let (mut register, mut update) = (None, None);
+    let (mut register, mut update, mut renumberings) = (None, None, Renumberings::default());
     if let Some(dir) = &args.bundles {
         let own = Some(dir.join(REGISTER_FILE)).filter(|path| path.exists());
         register = args
@@ -161,10 +162,8 @@ fn make(args: &Args) -> Result<Exit> {
         let request =
             Request { placed, grouping, zoned, register: register.as_ref(), inquiry, removed, released };
         let planned = Update::plan(&draft.case, dir, &request).map_err(bad_input)?;
-        let untimed = planned.devices_to_hand_back();
-        if !untimed.is_empty() {
-            untimed::check_handed_back(untimed.clone(), args.trusted_hosts(dir)?.1).map_err(bad_input)?;
-        }
+        let untimed = planned.devices_to_hand_back().clone();
+        args.check_handed_back(untimed, hand_back::UNTIMED, dir)?;
         // A register has each device's bus, so it has been checked for this.
         let exchanged = if register.is_none() {
             numbering.exchanged(&planned, &names, &change.remove_devices)
@@ -172,7 +171,16 @@ fn make(args: &Args) -> Result<Exit> {
             Vec::new()
         };
         numbering.refuse_renumbered(&names, &exchanged, register.is_some()).map_err(bad_input)?;
-        args.check_orders(dir, &planned, &names, asks).map_err(bad_input)?;
+        let renumbered = Renumbered::since(dir, &planned.former_serials(), planned.division(), &names)
+            .map_err(bad_input)?;
+        args.check_orders(dir, &planned, &renumbered, asks).map_err(bad_input)?;
+        renumberings = Renumberings::after(dir, &renumbered, planned.division(), &names, now_unix_s() as i64)
+            .map_err(bad_input)?;
+        args.check_handed_back(
+            &planned.removed_with_fallbacks() - &request.released,
+            hand_back::FALLBACK,
+            dir,
+        )?;
         remarks.extend(numbering.warnings(&names, &exchanged));
         remarks.extend(register.iter().flat_map(Register::remarks));
         remarks.extend(remarks_on_hosts(&planned, &request.inquiry));
@@ -199,6 +207,7 @@ fn make(args: &Args) -> Result<Exit> {
         if let Some(dir) = &args.bundles {
             let aside = transaction.aside(dir)?;
             Numbering::write(&names, &aside)?;
+            renumberings.write(&aside)?;
             register
                 .filter(|_| args.register.is_some() || new_devices.is_some())
                 .map(|register| register.write(&aside))
@@ -232,12 +241,18 @@ impl Args {
         Ok(clients.filter(|(_, client)| client.has_token()).unzip())
     }
 
+    fn check_handed_back(&self, devices: BTreeSet<DeviceId>, harm: &str, dir: &Path) -> Result<()> {
+        if devices.is_empty() {
+            return Ok(());
+        }
+        hand_back::check(devices, harm, self.trusted_hosts(dir)?.1).map_err(bad_input)
+    }
+
     /// Refuses an `update` of the bundles in `dir` that takes a device from under an order. Unless it `asks` the hosts, it goes by the log.
-    fn check_orders(&self, dir: &Path, update: &Update, names: &Names, asks: bool) -> Result<()> {
+    fn check_orders(&self, dir: &Path, update: &Update, renumbered: &Renumbered, asks: bool) -> Result<()> {
         let hosts = || anyhow::Ok(if asks { self.trusted_hosts(dir)?.1 } else { Vec::new() });
-        let renumbered = Renumbered::since(dir, &update.former_serials(), update.division(), names)?;
-        if renumbered != Renumbered::default() {
-            check_renumbering(&renumbered, dir, hosts()?)?;
+        if *renumbered != Renumbered::default() {
+            check_renumbering(renumbered, dir, hosts()?)?;
         }
         let mut removed = update.removed_at_buses();
         removed.retain(|(_, device)| !self.released.contains(&device.id.0));

@@ -24,7 +24,9 @@ pub fn report(case: &Case, change: &Change, update: Option<&Update>, has_registe
                 was.revert_s, is.revert_s, was.write_delay_s, is.write_delay_s
             )
         }));
-        lines.extend(update.removed_devices().into_iter().filter_map(describe_fallback));
+        let (mut removed, seen_to) = (update.removed_devices(), update.removed_with_fallbacks());
+        removed.retain(|device| !seen_to.contains(&device.id));
+        lines.extend(removed.into_iter().filter_map(describe_fallback));
     }
     lines.extend(order_of_switching(case, change, update));
     lines
@@ -77,7 +79,7 @@ fn order_of_switching(case: &Case, change: &Change, update: Option<&Update>) -> 
     lines
 }
 
-/// Lifting it is the operator's to decide, since no session allows for that device any more.
+/// For one that the bundles do not drive. Its host's own settings still may.
 fn describe_fallback(device: &Device) -> Option<String> {
     let cap = device.fallback_mw.map(|cap_mw| format!("cap of {} kW", (cap_mw * KW_PER_MW) as f32));
     let kept =

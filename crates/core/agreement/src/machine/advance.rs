@@ -9,7 +9,7 @@ use crate::{
     Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, Request, Vote,
 };
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, Session, SessionId, UnixTime};
+use feederwide_model::{Instant, SessionId, UnixTime};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn advance(
@@ -71,18 +71,25 @@ impl<P: Payload> Agreement<P> {
 
     fn date_session(&mut self, now: Instant) {
         self.open_sessions.date(self.calendar);
-        let issued = self.open_sessions.issued(self.session).filter(|&issued| {
-            self.forecasts.real.contains(self.session) && self.calendar.is_fresh(issued, now)
-        });
-        let issued = issued.filter(|_| !self.has_other_trees_clocks());
-        self.calendar.first_fresh = self.calendar.first_fresh.or(issued);
+        let is_fresh = |&(session, issued): &(SessionId, UnixTime)| {
+            self.forecasts.real.contains(session)
+                && self.calendar.is_fresh(issued, now)
+                && !self.has_other_trees_clocks()
+        };
+        let issued =
+            self.open_sessions.issued(self.session).filter(|&issued| is_fresh(&(self.session, issued)));
+        // Older ones count too, or it would matter whether the clocks were compared before the next forecast came.
+        if self.calendar.first_fresh.is_none() && issued.is_some() {
+            let fresh = self.open_sessions.times_of_issue().filter(is_fresh);
+            self.calendar.first_fresh = fresh.map(|(_, issued)| issued).min();
+        }
         if let Some(start) = issued.and_then(|issued| self.calendar.date(issued)) {
             self.inherit_start(start.min(self.heard_at));
         }
         self.start = self.outer_peers().filter_map(|peer| peer.start).chain(self.own_start).min();
         let Some(start) = self.start else { return };
         self.open_sessions.backdate(self.session, start);
-        self.has_dated_first |= self.session.number() <= Session(1);
+        self.has_dated_first |= self.session == self.first;
         if let Recovery::CaughtUp(watermark) = &mut self.recovery {
             watermark.anchor(self.session);
         }

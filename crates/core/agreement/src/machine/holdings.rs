@@ -7,23 +7,28 @@
 //! | --- | --- |
 //! | no commit came after the newest on record | the same as would let the bus apply that one |
 //! | none came between that and the one before | the bus had caught up as it heard of the newer, or one of its votes [says so](crate::Vote::follows) |
-//! | none came before the first | the client's word: it has numbered a session 1 |
+//! | none came before the first | the client's word that a session is [the fleet's first](Agreement::hear_that_session_is_first) |
 //!
 //! A vote is saved, and copied to the standbys, before it leaves. So whoever can find the vote of a commit also finds what its
 //! predecessor knew then, even if that died before the commit came.
 //!
-//! A tree that has lost every disk looks like a new one but for the client's numbers. So what rests on those is only
+//! A tree that has lost every disk looks like a new one but for that word, and a client counts from 1 again if it has lost its own. What rests on the word is only
 //! *presumed*. It narrows ranges, but spares no release.
 
 use super::Agreement;
 use super::rewiring::Rewired;
 use crate::{Payload, Stance};
-use feederwide_model::{Session, SessionId};
+use feederwide_model::SessionId;
 
 /// A bus keeps the orders of this many commits that it has not released. Only takeovers in a row add to them.
 const MOST_UNRELEASED: usize = 4;
 
 impl<P: Payload> Agreement<P> {
+    /// The client says that no session came before the current one.
+    pub fn hear_that_session_is_first(&mut self) {
+        self.dirty |= std::mem::replace(&mut self.first, self.session) != self.session;
+    }
+
     /// All the orders that the devices can still be following, if the bus can tell.
     ///
     /// That takes no account of a commit of the open session that it has not heard of. No vote that it casts now is part of one.
@@ -49,7 +54,7 @@ impl<P: Payload> Agreement<P> {
         let is_sure = self.has_vote_that_follows(self.session)
             || match self.outcomes.commit {
                 Some(_) => has_no_gap() && self.has_newest_orders(),
-                None => self.session.number() <= Session(1) || (self.has_dated_first && has_no_gap()),
+                None => self.session == self.first || (self.has_dated_first && has_no_gap()),
             };
         is_sure.then_some(last)
     }

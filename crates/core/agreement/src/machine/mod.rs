@@ -104,7 +104,9 @@ pub struct Agreement<P: Payload> {
     onward: Option<VoteId>,
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
-    /// Whether it has known the age of a session that the client has numbered as its first.
+    /// The session that the client has called the fleet's first, or 0.
+    first: SessionId,
+    /// Whether it has known the age of that.
     has_dated_first: bool,
 
     commit_record: CommitRecord<P::Summary, P::Setpoints, P::Obstacle>,
@@ -202,6 +204,7 @@ impl<P: Payload> Agreement<P> {
             onward: None,
             open_sessions: OpenSessions::new(),
             switch: Switch::restore(commit_record.applied),
+            first: SessionId(0),
             has_dated_first: false,
             saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,

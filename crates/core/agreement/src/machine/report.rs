@@ -8,8 +8,13 @@ use feederwide_model::{Instant, Port, SessionId, UnixTime};
 impl<P: Payload> Agreement<P> {
     /// The stamp of this bus's boot, and the oldest beyond each port but the `excluded` one.
     pub(super) fn boots(&self, excluded: Option<Port>) -> impl Iterator<Item = Option<BootStamp>> {
-        let told = self.peers_except(excluded).map(|peer| Some(self.calendar.moved(peer.oldest_boot?)));
-        told.chain([self.calendar.boot()])
+        let moved = |boot| self.calendar.moved(boot).within(self.membership.view);
+        self.peers_except(excluded).map(move |peer| peer.oldest_boot.map(moved)).chain([self.own_boot()])
+    }
+
+    pub(super) fn own_boot(&self) -> Option<BootStamp> {
+        let view = self.membership.view;
+        Some(self.calendar.boot(self.membership.first_view.unwrap_or(view))?.within(view))
     }
 
     /// A time by which this bus, or one beyond a port but the `excluded` one, has surely booted.

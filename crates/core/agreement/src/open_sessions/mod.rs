@@ -101,6 +101,11 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.iter().find(|entry| entry.session == session)?.issued
     }
 
+    /// All those that are known.
+    pub fn times_of_issue(&self) -> impl Iterator<Item = (SessionId, UnixTime)> {
+        self.entries.iter().filter_map(|entry| Some((entry.session, entry.issued?)))
+    }
+
     /// Notes a vote. Returns whether the session's forecast must be put on record first.
     pub fn vote(&mut self, session: SessionId, tree: Fingerprint) -> bool {
         self.entry(session).is_some_and(|entry| {

@@ -250,6 +250,9 @@ impl Bus {
             self.back_up(scenario);
             (self.store.forecast, self.store.provisional) = (Some((session, issued)), None);
         }
+        if self.agreement.session() == scenario.id_of(SessionId(1)) {
+            self.agreement.hear_that_session_is_first();
+        }
     }
 
     pub fn take_provisional_forecast(&mut self, scenario: &Scenario, now: Instant) {

@@ -205,7 +205,10 @@ impl Controller {
 
     fn take_up(&mut self, record: ForecastRecord, now: Instant) -> Result<(), ForecastError> {
         let session = record.session();
-        let ForecastRecord { forecast, issued, trees, edition, .. } = record;
+        let ForecastRecord { forecast, issued, trees, edition, is_first, .. } = record;
+        if is_first {
+            self.tree_wide.set_first(session, now);
+        }
         let header = SessionHeader::of(session, &forecast, issued, edition);
         let was_used_before_boot = self.forecasts.hold_number_of(session, None, self.session());
         if was_used_before_boot || self.voting.agreement.is_number_taken(session) {
@@ -264,6 +267,9 @@ impl Controller {
             self.voting.agreement.set_objection(self.objection());
             if let Some(header) = self.tree_wide.newest_header(self.voting.agreement.session()) {
                 self.voting.agreement.hear_time_of_issue(header.session, header.issued);
+            }
+            if self.tree_wide.is_first(self.voting.agreement.session()) {
+                self.voting.agreement.hear_that_session_is_first();
             }
         }
         Some(self.tree_wide.wake())

@@ -128,6 +128,8 @@ pub(crate) struct TreeClock {
     booted_at: Instant,
     /// The boot's stamp, and how many clocks it rests on.
     booted: Option<(UnixTime, usize)>,
+    /// Whether the tree's time has yet to rest on another host's clock.
+    is_lone: bool,
     /// See [`Report::has_leapt`].
     has_leapt: bool,
     /// For how long the monotonic clock is known to have stood still, and how much of that was before the boot was stamped.
@@ -168,6 +170,7 @@ impl TreeClock {
             other_behind: Duration::ZERO,
             booted_at: now,
             booted: None,
+            is_lone: true,
             has_leapt: false,
             paused: Duration::ZERO,
             paused_before_stamp: Duration::ZERO,
@@ -252,6 +255,7 @@ impl TreeClock {
     pub(super) fn stamp_boot(&mut self) {
         let Some((own, sample)) = self.own.zip(self.sample(None)) else { return };
         let clocks = sample.len();
+        self.is_lone &= clocks == 1;
         let Some(correction) = self.median(sample) else { return };
         let stamp = own.after_last_jump.plus(correction).reading(self.booted_at);
         let is_better = |(before, former_clocks): (UnixTime, usize)| {
@@ -332,7 +336,7 @@ impl TreeClock {
         let agreed = self.agreed().map(|agreed| agreed.reading(now));
         let has_majority = self.sample(None).is_some_and(|sample| sample.len() >= 3);
         let (booted, paused) = (self.booted.map(|(stamp, _)| stamp), self.paused - self.paused_before_stamp);
-        Clocks { own: own.reading(now), agreed, has_majority, booted, paused }
+        Clocks { own: own.reading(now), agreed, has_majority, is_lone: self.is_lone, booted, paused }
     }
 
     /// The earliest that the time may be: the tree's, unless only two clocks went into that. Time does not go back, so

@@ -64,6 +64,10 @@ pub struct Part {
     /// What its buses solve before their first forecast.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub planning: BTreeMap<BusId, PlanningRows>,
+    /// Those of its buses that have a load in every session of the case, so that their first forecast needs a row for it.
+    /// A fleet that release 0.4.0 has provisioned goes without, since that could not read it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loaded: Option<BTreeSet<BusId>>,
     /// For each device without a revert timer that a change has taken from it, when that found it handed back or released.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub handed_back_at: BTreeMap<DeviceId, UnixTime>,

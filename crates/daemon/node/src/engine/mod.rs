@@ -272,14 +272,18 @@ impl Engine {
     }
 
     /// Those at the buses of these `records`, in the forecast before.
+    /// One that has had no forecast counts as loaded if it is so `in_case`.
     pub fn loaded_before(
         &self,
         records: &[(BusId, ForecastRecord)],
+        in_case: &std::collections::BTreeSet<BusId>,
     ) -> std::collections::BTreeSet<LoadPlace> {
         let newer = records.iter().filter(|(bus, record)| {
             self.host.newest_forecast(*bus).is_some_and(|newest| newest.session() < record.session())
         });
-        newer.flat_map(|(bus, _)| self.loaded_at(*bus)).collect()
+        let buses = records.iter().map(|&(bus, _)| bus);
+        let first = buses.filter(|&bus| in_case.contains(&bus) && self.host.newest_forecast(bus).is_none());
+        newer.flat_map(|(bus, _)| self.loaded_at(*bus)).chain(first.map(|bus| (bus, None))).collect()
     }
 
     fn loaded_at(&self, bus: BusId) -> Vec<LoadPlace> {

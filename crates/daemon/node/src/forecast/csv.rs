@@ -46,6 +46,9 @@ pub struct Heading {
     /// As in [`Submission`].
     pub edition: Option<String>,
     /// As in [`Submission`].
+    #[serde(default)]
+    pub is_first: bool,
+    /// As in [`Submission`].
     pub jump_factor: Option<f64>,
     /// Separated by commas.
     pub trees: Option<String>,
@@ -58,6 +61,7 @@ impl Submission {
     pub fn from_csv(heading: &Heading, body: &[u8]) -> Result<Self, BadForecast> {
         let mut submission = Self {
             edition: heading.edition.clone(),
+            is_first: heading.is_first,
             session: heading.session,
             energy_price: heading.energy_price,
             loss_price: heading.loss_price,

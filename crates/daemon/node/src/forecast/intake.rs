@@ -93,6 +93,8 @@ pub(crate) struct Intake {
     pub engine: Handle,
     sites: Vec<Site>,
     batteries: BTreeSet<DeviceId>,
+    /// As in the [`Part`].
+    loaded: BTreeSet<BusId>,
     /// The shard of each bus that the node only stands by for.
     standby_shards: BTreeMap<BusId, HostId>,
     /// Whether no other host has, or can have, any bus of its trees.
@@ -112,6 +114,7 @@ impl Intake {
             engine,
             sites,
             batteries,
+            loaded: part.loaded.clone().unwrap_or_default(),
             standby_shards,
             is_alone: part.failover.is_none(),
             taken: Mutex::default(),
@@ -150,8 +153,11 @@ impl Intake {
         let json = serde_json::to_vec(&submission).expect("plain data always serialises");
         let (hash, kept) =
             ((kind == ForecastKind::Real).then(|| blake3::hash(&json)), Arc::from(&records[..]));
+        let unnamed = &self.loaded - &submission.buses_with_load_rows();
         let take = move |engine: &mut Engine| {
-            submission.check_loads(&engine.loaded_before(&records)).map(|()| engine.take_forecasts(records))
+            submission
+                .check_loads(&engine.loaded_before(&records, &unnamed))
+                .map(|()| engine.take_forecasts(records))
         };
         let (refusals, saved) = self.engine.ask(take).await?;
         Ok(Given { hash, records: kept, refusals, saved: Box::pin(async { _ = saved.await }) })

@@ -70,6 +70,9 @@ pub struct Submission {
     /// only if they all have the same. A node that gets only part of a tree's rows requires it.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "text_or_integer")]
     pub edition: Option<String>,
+    /// Whether the fleet has had no session before. A device that has never answered is then taken to hold no setpoint.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_first: bool,
     /// The fingerprints of the trees that it is meant for. A bus whose tree is none of them does not vote. A node
     /// requires one at least, unless the forecast is provisional.
     #[serde(default)]
@@ -221,7 +224,7 @@ impl Submission {
         let record = |site: &Site| {
             let forecast = forecasts.remove(&site.bus)?;
             let record = ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast);
-            Some((site.bus, ForecastRecord { edition, ..record }))
+            Some((site.bus, ForecastRecord { edition, is_first: self.is_first, ..record }))
         };
         Ok(sites.iter().filter_map(record).collect())
     }

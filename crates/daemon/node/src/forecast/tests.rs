@@ -19,6 +19,7 @@ fn heading(buses: Option<&str>) -> Heading {
         loss_price: Some(5.0),
         issued_unix_s: Some(1.8e9),
         edition: None,
+        is_first: false,
         jump_factor: None,
         trees: Some("12,34".to_owned()),
         buses: buses.map(Into::into),

@@ -38,6 +38,7 @@ pub const BEGUN_HEADER: &str = "begun-unix-s";
 type Answer = (String, Option<f64>, Option<f64>);
 
 enum Job {
+    Begin,
     /// A sample, and rows of earlier ones for which the queue had no room.
     Keep(Vec<Row>, Vec<Row>),
     Tell(View, Span, oneshot::Sender<Result<Answer, Unanswered>>, OwnedSemaphorePermit),
@@ -62,6 +63,7 @@ impl History {
         };
         let every = Duration::from_secs(config.every_s.get().into());
         let (jobs, queue) = sync_channel(QUEUED_JOBS_MAX);
+        _ = jobs.try_send(Job::Begin);
         let history = Self {
             jobs,
             turn: Arc::new(Semaphore::new(1)),
@@ -71,6 +73,8 @@ impl History {
         let (lost, mut database, mut is_failing) =
             (Arc::clone(&history.lost), Database::new(path, config), false);
         let work = move |job| match job {
+            // Its age must show how long the host has had its disk, even if that has no samples yet.
+            Job::Begin => _ = database.begun_s(),
             Job::Keep(rows, unsent) => {
                 database.note_lost(&unsent);
                 let problem = database.append(&rows).err();

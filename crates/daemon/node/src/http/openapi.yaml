@@ -15,7 +15,7 @@ paths:
     post:
       operationId: postForecast
       summary: Take one session's forecast
-      description: A JSON body holds everything. With a CSV body the query string has the rest, and all but buses and jump_factor are required. Only a node that gets all the rows of its trees can do without the edition.
+      description: A JSON body holds everything. With a CSV body the query string has the rest, and all but buses, jump_factor and is_first are required. Only a node that gets all the rows of its trees can do without the edition.
       security: [{ token: [] }]
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
@@ -26,6 +26,7 @@ paths:
         - { in: query, name: edition, schema: { type: string, minLength: 1, maxLength: 128 } }
         - { in: query, name: buses, explode: false, schema: { type: array, items: { type: integer } } }
         - { in: query, name: jump_factor, schema: { type: number } }
+        - { in: query, name: is_first, schema: { type: boolean } }
       requestBody:
         required: true
         content:
@@ -46,7 +47,7 @@ paths:
     post:
       operationId: postProvisionalForecast
       summary: Take a forecast that stands in if a session's real one does not come
-      description: It starts no session. A JSON body holds everything. With a CSV body the query string has the rest, and all but buses and jump_factor are required.
+      description: It starts no session. A JSON body holds everything. With a CSV body the query string has the rest, and all but buses, jump_factor and is_first are required.
       security: [{ token: [] }]
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
@@ -332,6 +333,7 @@ components:
         trees: { type: array, minItems: 1, items: { type: integer, minimum: 0, maximum: 17592186044415 }, description: "The fingerprints of the trees that it is meant for, as in the file trees beside the bundles. A bus in another tree does not vote." }
         buses: { type: array, items: { type: integer }, description: The buses it is for; by default all of the node's. }
         edition: { type: [string, integer], minLength: 1, maxLength: 128, minimum: 0, description: "Names the table that the rows were cut from: a digest, or any token that changes whenever a row does. A session commits only if every node of its tree has the same. A node that gets only part of a tree's rows requires it." }
+        is_first: { type: boolean, description: "True only if this fleet has never been sent a session. A device that has not answered yet is then taken to hold no setpoint." }
         jump_factor: { type: number, minimum: 1, description: "In a case from OpenDSS, the greatest ratio of any load to its peak in the roster. It is required if any is above its allowed_ratio, and is the same for every node. The limits are narrowed for it." }
         jump_ratio: { type: number, description: "Only from publish and provision: that greatest ratio, where the case's lines show that a smaller jump_factor is enough." }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }

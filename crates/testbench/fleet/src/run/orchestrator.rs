@@ -251,6 +251,7 @@ impl<'a> Orchestrator<'a> {
 
     fn deliver(&mut self, node: usize, session: Session, buses: &[usize], until: Instant) {
         let mut forecast = self.division.submission(session, buses);
+        forecast.is_first = session == Session(1);
         self.meters.add_readings(&mut forecast, session);
         let issued_unix_s = *self.issued.entry(session).or_insert(unix_micros() as f64 / 1e6);
         if !buses.is_empty() {

@@ -369,6 +369,7 @@ impl Machine {
             };
             let mut real = record(ForecastKind::Real, forecast);
             real.forecast.session = self.faults.number_of(bus.index, session);
+            real.is_first = [session, real.forecast.session] == [Session(1); 2];
             real.issued = unix_time(now, self.faults.issue_error_s(bus.index, session));
             self.faults
                 .forecast_waits(bus.index, session)

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail};
 use feederwide_client::NoHistory;
 use feederwide_grid::fairness::{Loss, Losses, Rule};
 use feederwide_model::DeviceId;
-use feederwide_node::{Submission, UNRECORDED, packing};
+use feederwide_node::{Submission, packing};
+use feederwide_provision::Renumberings;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Transaction, TransactionBehavior, params};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,7 +20,8 @@ const SETTLING_S: i64 = 120;
 const HOSTS_KEEP_S: i64 = 7 * DAY_S;
 
 /// `closed` has the hours that each host gave after they had ended for it, and `filled` those in which any host has a row.
-/// `met` has a time by which each host had a file.
+/// `met` has a time by which each host had a file. Accounts keep the numbers of their time, and `losses` and `own_limits` have been
+/// `renumbered`.
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS hours (host TEXT NOT NULL, unix_s INTEGER NOT NULL, account BLOB NOT NULL, UNIQUE (host, unix_s));
     CREATE INDEX IF NOT EXISTS by_time ON hours (unix_s);
@@ -27,6 +29,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS losses (device INTEGER, rule TEXT, available_kwh REAL, curtailed_kwh REAL, PRIMARY KEY (device, rule)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS closed (host TEXT PRIMARY KEY, since_s INTEGER NOT NULL, until_s INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS met (host TEXT PRIMARY KEY, unix_s INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS renumbered (unix_s INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS own_limits (device INTEGER PRIMARY KEY, kw REAL NOT NULL);
     -- An empty account packs to 20 bytes.
     CREATE TABLE IF NOT EXISTS filled AS SELECT DISTINCT unix_s FROM hours WHERE length(account) > 20;
@@ -64,6 +67,32 @@ impl Archive {
         Ok(())
     }
 
+    /// Gives what it knows of each plant to the plant's new number.
+    pub fn follow(&self, renumberings: &Renumberings) -> Result<()> {
+        let transaction = Transaction::new_unchecked(&self.0, TransactionBehavior::Immediate)?;
+        for renumbering in &renumberings.0 {
+            if self.0.execute("INSERT OR IGNORE INTO renumbered VALUES (?)", [renumbering.unix_s])? == 0 {
+                continue;
+            }
+            for table in ["losses", "own_limits"] {
+                self.0.execute(&format!("CREATE TEMP TABLE moved AS SELECT * FROM {table} WHERE 0"), [])?;
+                for (was, former) in &renumbering.devices {
+                    let (was, is) = (was.0.cast_signed(), former.successor.map(|is| is.0.cast_signed()));
+                    let columns = if table == "losses" { "rule, available_kwh, curtailed_kwh" } else { "kw" };
+                    let copy = format!(
+                        "INSERT INTO moved SELECT ?2, {columns} FROM {table} WHERE device = ?1 AND ?2 NOTNULL"
+                    );
+                    self.0.execute(&copy, params![was, is])?;
+                    self.0.execute(&format!("DELETE FROM {table} WHERE device = ?"), [was])?;
+                }
+                self.0.execute_batch(&format!(
+                    "INSERT OR REPLACE INTO {table} SELECT * FROM moved; DROP TABLE moved"
+                ))?;
+            }
+        }
+        Ok(transaction.commit()?)
+    }
+
     /// Adds the next hours of each host. It is an error if any is silent, once the others' are stored.
     pub fn extend(&self, hosts: &impl Hosts) -> Result<()> {
         let (list, end_s) = (hosts.list(), settled_by(hosts.now_s()));
@@ -90,6 +119,7 @@ impl Archive {
                             name,
                             start_s.max(hour_of(dropped_until_s))..span.end.min(until_s),
                             &rows,
+                            hosts.renumberings(),
                         )?;
                         self.pass_over(name, start_s..hour_of(dropped_until_s).min(until_s))?;
                     }
@@ -106,6 +136,13 @@ impl Archive {
         }
         let Some(first) = silent.iter().min() else { return Ok(()) };
         bail!("{} hosts have yet to give their last hours, such as {first}", silent.len())
+    }
+
+    /// Whether it has had an answer of the `host` before this time.
+    pub fn has_met(&self, host: &str, before_s: i64) -> Result<bool> {
+        let met = "SELECT 1 FROM met WHERE host = ? AND unix_s < ?";
+        Ok(self.0.table_exists(None, "met")?
+            && self.0.prepare_cached(met)?.exists(params![host, before_s])?)
     }
 
     /// Rows for the steps of a `span` that went with the former file of the `host` at this `place`, if it had one.
@@ -125,18 +162,7 @@ impl Archive {
         let last_s: Option<i64> =
             self.0.query_row(last, params![host, begun_s, begun_s - HOUR_S], |row| row.get(0))?;
         let Some(last_s) = last_s else { return Ok(Vec::new()) };
-        let devices = hosts.devices_at(place);
-        let mark = |unix_s, &(device, bus, kind): &(DeviceId, u64, &str)| Row {
-            unix_s,
-            device,
-            bus,
-            kind: kind.to_owned(),
-            why: UNRECORDED.to_owned(),
-            seconds: Some(0),
-            ..Row::default()
-        };
-        let steps = (span.start.max(last_s + HOUR_S)..span.end.min(begun_s)).step_by(step_s as usize);
-        Ok(steps.flat_map(|unix_s| devices.iter().map(move |device| mark(unix_s, device))).collect())
+        Ok(hosts.unrecorded(place, span.start.max(last_s + HOUR_S)..span.end.min(begun_s), step_s))
     }
 
     /// Hours that are stored and not closed may be incomplete, so those that the host still has are fetched again.
@@ -190,7 +216,13 @@ impl Archive {
     }
 
     /// Closes the hours of a `span`. What is stored of them already, as by the other copy of the service, counts once.
-    pub fn store(&self, host: &str, span: Range<i64>, rows: &[Row]) -> Result<()> {
+    pub fn store(
+        &self,
+        host: &str,
+        span: Range<i64>,
+        rows: &[Row],
+        renumberings: &Renumberings,
+    ) -> Result<()> {
         let transaction = Transaction::new_unchecked(&self.0, TransactionBehavior::Immediate)?;
         for hour_s in span.step_by(HOUR_S as usize) {
             let old = self.hour(host, hour_s)?;
@@ -212,6 +244,8 @@ impl Archive {
                     .prepare_cached("INSERT OR IGNORE INTO places VALUES (?, ?)")?
                     .execute(params![device, host])?;
             }
+            let [old, new] = [old, new]
+                .map(|rows| Vec::from_iter(rows.iter().filter_map(|row| row.renumbered(renumberings))));
             self.count_losses(&old, &new)?;
         }
         Ok(transaction.commit()?)

@@ -13,7 +13,9 @@ use crate::Service;
 use anyhow::{Context, Result, ensure};
 use archive::Archive;
 use feederwide_client::{HistoryAnswer, ask_all};
-use feederwide_model::DeviceId;
+use feederwide_model::{BusId, DeviceId};
+use feederwide_node::UNRECORDED;
+use feederwide_provision::Renumberings;
 use feederwide_publish::{Fleet, Route, now_unix_s};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +53,14 @@ struct Row {
     highest_v_pu: Option<f64>,
 }
 
+impl Row {
+    /// Under the number that its device has now, unless that has none.
+    fn renumbered(&self, renumberings: &Renumberings) -> Option<Self> {
+        let device = renumberings.present(self.device, BusId(self.bus), self.unix_s)?;
+        Some(Self { device, ..self.clone() })
+    }
+}
+
 /// What one host answers.
 struct Account {
     rows: Vec<Row>,
@@ -81,6 +91,24 @@ trait Hosts {
 
     /// The time at this end.
     fn now_s(&self) -> i64;
+
+    fn renumberings(&self) -> &Renumberings;
+
+    /// Rows that stand for what the one at this `place` has lost of a `span`.
+    fn unrecorded(&self, place: usize, span: Range<i64>, step_s: i64) -> Vec<Row> {
+        let devices = self.devices_at(place);
+        let mark = |unix_s, &(device, bus, kind): &(DeviceId, u64, &str)| Row {
+            unix_s,
+            device,
+            bus,
+            kind: kind.to_owned(),
+            why: UNRECORDED.to_owned(),
+            seconds: Some(0),
+            ..Row::default()
+        };
+        let steps = span.step_by(step_s as usize);
+        steps.flat_map(|unix_s| devices.iter().map(move |device| mark(unix_s, device))).collect()
+    }
 
     /// How long a span to fetch at once from so many of them.
     fn window_s(&self, hosts: usize) -> i64 {
@@ -128,6 +156,10 @@ impl Hosts for (&Fleet, &Route) {
     fn now_s(&self) -> i64 {
         now_unix_s() as i64
     }
+
+    fn renumberings(&self) -> &Renumberings {
+        &self.0.renumberings
+    }
 }
 
 /// Its words end up in spreadsheets, so a host gets no formula in.
@@ -165,6 +197,7 @@ pub(crate) fn archive(Service { settings, ledger, .. }: &Service) -> Result<()> 
     }
     let ((fleet, route), archive) = ((settings.whole_fleet)()?, Archive::open(&settings.memory)?);
     archive.drop_old(now_unix_s() as i64, settings.keep_days)?;
+    archive.follow(&fleet.renumberings)?;
     archive.note_own_limits(&ledger.newest()?.forecast)?;
     archive.extend(&(&fleet, &route))
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use feederwide_client::NoHistory;
 use feederwide_model::DeviceId;
 use feederwide_node::{ACCOUNT_COLUMNS, UNRECORDED};
-use feederwide_publish::{Fleet, Route};
+use feederwide_publish::{Fleet, Memory, Route};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::ops::Range;
@@ -49,6 +49,8 @@ struct Source {
     /// Why it is not asked again.
     failure: Option<String>,
     dropped_until_s: i64,
+    /// When it first took a forecast of `publish`. Only that shows a lost disk if the archive has not met it.
+    met_s: Option<i64>,
 }
 
 impl Source {
@@ -82,6 +84,9 @@ impl Question {
     }
 
     pub(super) fn answer_from(&self, hosts: &impl Hosts, memory: &Path, out: impl Write) -> Result<Totals> {
+        let renumberings = hosts.renumberings();
+        let stored =
+            &Self { span: self.span.clone(), devices: renumberings.with_former(&self.devices), ..*self };
         let (mut totals, mut sources) = (Totals::default(), BTreeMap::<String, Source>::new());
         let archive = Archive::read(memory).unwrap_or_else(|error| {
             totals.missing.insert("the archive".to_owned(), format!("{error:#}"));
@@ -89,20 +94,23 @@ impl Question {
         });
         let mut places = archive.as_ref().map(Archive::places).transpose()?.unwrap_or_default();
         let mut departed = archive.as_ref().map(Archive::open_hours).transpose()?.unwrap_or_default();
-        let mut devices = self.devices.clone();
+        let (mut devices, met) = (self.devices.clone(), Memory::read_met(memory));
         for (place, (name, own)) in hosts.list().into_iter().enumerate() {
             departed.remove(name);
             devices.extend(own.iter().filter(|&&device| self.wants(device)));
-            sources.entry(name.to_owned()).or_default().place = Some(place);
+            sources.insert(
+                name.to_owned(),
+                Source { place: Some(place), met_s: met.get(name).copied(), ..Source::default() },
+            );
             places.extend(own.into_iter().map(|device| (device, name.to_owned())));
         }
         let mut unknown = self.devices.clone();
-        for (device, name) in places.into_iter().filter(|&(device, _)| self.wants(device)) {
+        for (device, name) in places.into_iter().filter(|&(device, _)| stored.wants(device)) {
             sources.entry(name).or_default().is_involved = true;
             unknown.remove(&device);
         }
-        let length_s = hosts.window_s(if self.filters() == [None] { sources.len() } else { 1 });
-        let mut inquiry = Inquiry { question: self, hosts, archive, sources, departed, devices, totals };
+        let length_s = hosts.window_s(if stored.filters() == [None] { sources.len() } else { 1 });
+        let mut inquiry = Inquiry { question: stored, hosts, archive, sources, departed, devices, totals };
 
         let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(out);
         table.write_record(["time"].into_iter().chain(ACCOUNT_COLUMNS.split(',')).chain(["host"]))?;
@@ -112,6 +120,15 @@ impl Question {
             for (row, host) in
                 inquiry.gather(start_s.max(whole.start)..(start_s + length_s).min(whole.end))?
             {
+                let present = row.renumbered(renumberings);
+                if !self.wants(present.as_ref().unwrap_or(&row).device) {
+                    continue;
+                }
+                if present.is_none() {
+                    let why = "its earlier rows are of equipment whose new number is not known";
+                    inquiry.totals.missing.insert(format!("device {}", row.device), why.to_owned());
+                }
+                let row = present.unwrap_or(row);
                 table.serialize((jiff::Timestamp::from_second(row.unix_s)?.to_string(), &row, &host))?;
                 if row.why == UNRECORDED {
                     inquiry.totals.missing.insert(
@@ -232,19 +249,23 @@ impl<H: Hosts> Inquiry<'_, H> {
             for ((place, name, source), answer) in asked.into_iter().zip(answers) {
                 match answer {
                     Ok(Account { mut rows, now_s, dropped_until_s, begun_s }) => {
-                        if let Some(archive) = &self.archive {
-                            let lost = archive.lost_rows(
-                                self.hosts,
-                                place,
-                                name,
-                                begun_s,
-                                span,
-                                self.question.step_s,
-                            )?;
-                            rows.extend(
-                                lost.into_iter().filter(|row| device.is_none_or(|own| own == row.device)),
-                            );
-                        }
+                        let step_s = self.question.step_s;
+                        let archived = self.archive.as_ref().map(|archive| archive.has_met(name, begun_s));
+                        let has_met = archived.transpose()? == Some(true);
+                        let lost = match (&self.archive, source.met_s) {
+                            (Some(archive), _) if has_met => {
+                                archive.lost_rows(self.hosts, place, name, begun_s, span, step_s)?
+                            }
+                            // By this clock, its file is no older than that.
+                            (_, Some(met_s)) if met_s + 1 < begun_s - now_s + asked_s => {
+                                let since_s = span.start.max(met_s / step_s * step_s);
+                                self.hosts.unrecorded(place, since_s..span.end.min(begun_s), step_s)
+                            }
+                            _ => Vec::new(),
+                        };
+                        rows.extend(
+                            lost.into_iter().filter(|row| device.is_none_or(|own| own == row.device)),
+                        );
                         source.dropped_until_s = dropped_until_s;
                         let wanted = rows.into_iter().filter(|row| self.question.wants(row.device));
                         all.entry(name.clone()).or_default().extend(wanted);

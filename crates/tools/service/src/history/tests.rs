@@ -1,4 +1,5 @@
 use super::*;
+use feederwide_provision::{Former, Renumbering};
 use std::path::Path;
 
 /// The start of an hour.
@@ -10,6 +11,7 @@ struct Scene {
     now_s: i64,
     service_ahead_s: i64,
     keep_days: u16,
+    renumberings: Renumberings,
     memory: tempfile::TempDir,
 }
 
@@ -60,6 +62,10 @@ impl Hosts for Scene {
     fn now_s(&self) -> i64 {
         self.now_s + self.service_ahead_s
     }
+
+    fn renumberings(&self) -> &Renumberings {
+        &self.renumberings
+    }
 }
 
 impl Scene {
@@ -71,6 +77,7 @@ impl Scene {
             now_s: START_S,
             service_ahead_s: 0,
             keep_days: 1,
+            renumberings: Renumberings::default(),
             memory: tempfile::tempdir().unwrap(),
         }
     }
@@ -79,6 +86,7 @@ impl Scene {
     fn archive(&self) -> bool {
         let archive = Archive::open(self.memory.path()).unwrap();
         archive.drop_old(self.now_s(), self.keep_days).unwrap();
+        archive.follow(&self.renumberings).unwrap();
         archive.extend(self).is_ok()
     }
 
@@ -242,7 +250,9 @@ fn an_hour_that_both_copies_archive_counts_once_towards_a_plant_s_loss() {
     let (archive, header) = (Archive::open(folder.path()).unwrap(), feederwide_node::ACCOUNT_COLUMNS);
     for (hour_s, curtailed_kwh) in [(0, 0), (HOUR_S, 1), (HOUR_S, 1)] {
         let csv = format!("{header}\n{hour_s},7,1,solar,session,900,1,4,0,0,{curtailed_kwh},1");
-        archive.store("a", hour_s..hour_s + HOUR_S, &rows_of(csv.as_bytes()).unwrap()).unwrap();
+        archive
+            .store("a", hour_s..hour_s + HOUR_S, &rows_of(csv.as_bytes()).unwrap(), &Renumberings::default())
+            .unwrap();
     }
     let share =
         losses(folder.path()).unwrap().0[&(DeviceId(7), feederwide_grid::fairness::Rule::Evened)].share();
@@ -334,14 +344,25 @@ fn the_last_hour_of_a_retired_host_is_named_if_it_may_have_driven_the_device() {
 }
 
 #[test]
-#[should_panic(expected = "the other plant's past")]
-fn known_issue_a_renumbered_device_gets_the_past_of_its_number() {
-    let mut scene = Scene::new();
-    scene.hosts[0].device = None;
-    scene.hosts[1].device = Some(1);
-    scene.run(5);
-    (scene.hosts[0].device, scene.hosts[1].device) = (Some(1), Some(2));
-    assert_ne!(scene.ask(0..1), (4.0, vec![]), "the other plant's past");
+fn a_renumbered_device_keeps_its_own_past() {
+    let former = |successor: Option<u64>| Former { successor: successor.map(DeviceId), bus: None };
+    for (successor, has_archive) in [(Some(2), true), (Some(2), false), (None, true)] {
+        let mut scene = Scene::new();
+        let go_on = if has_archive { Scene::run } else { Scene::pass };
+        (scene.hosts[0].device, scene.hosts[1].device) = (None, Some(1));
+        go_on(&mut scene, 3);
+        scene.hosts[0].device = Some(7);
+        go_on(&mut scene, 3);
+        let devices = [(DeviceId(1), former(successor)), (DeviceId(7), former(Some(1)))].into();
+        scene.renumberings.0.push(Renumbering { unix_s: scene.now_s, devices });
+        (scene.hosts[0].device, scene.hosts[1].device) = (Some(1), Some(2));
+        go_on(&mut scene, 3);
+        match successor {
+            Some(_) => assert_eq!(scene.ask(0..2), (5.0, vec![]), "the other plant's past"),
+            None => assert_eq!(scene.ask(0..2).1, ["device 1"]),
+        }
+        assert!(!has_archive || (4.9..5.1).contains(&scene.counted_kwh()), "{}", scene.counted_kwh());
+    }
 }
 
 #[test]
@@ -354,10 +375,14 @@ fn a_new_host_has_lost_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "the gap is named")]
-fn known_issue_time_that_is_lost_with_a_disk_is_not_named_without_an_archive() {
+fn time_that_is_lost_with_a_disk_is_named_without_an_archive_if_publish_has_met_the_host() {
     let mut scene = Scene::new();
-    scene.pass(7);
+    let mut memory = feederwide_publish::Memory::open(scene.memory.path()).unwrap();
+    scene.hosts[0].ahead_s = 50;
     scene.lose_disks();
-    assert_eq!(scene.ask(0..2).1, ["a"], "the gap is named");
+    memory.note_met(["a"].into_iter(), scene.now_s as f64).unwrap();
+    scene.pass(7);
+    assert_eq!(scene.ask(-1..2).1, [""; 0], "a new disk has lost nothing");
+    scene.lose_disks();
+    assert_eq!([-1..0, 0..2].map(|hours| scene.ask(hours).1), [&[][..], &["a"]], "the gap is named");
 }

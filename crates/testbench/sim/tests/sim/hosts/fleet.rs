@@ -43,6 +43,8 @@ pub struct Fleet {
     /// With their buses' indices, and the sessions whose setpoints they hold.
     devices: BTreeMap<DeviceId, (usize, Option<Session>)>,
     pub reports: Vec<(BusId, Event)>,
+    /// The number and the time of the first session that was published.
+    first: Option<(u32, UnixTime)>,
     /// What the wall clocks showed at the start.
     pub began_unix_s: f64,
 }
@@ -82,6 +84,7 @@ impl Fleet {
             homes: homes.to_vec(),
             machines: Vec::new(),
             reports: Vec::new(),
+            first: None,
             began_unix_s: 1.8e9,
         };
         let hosts = 0..fleet.rig.spare_of(0);
@@ -236,6 +239,7 @@ impl Fleet {
         check: impl Fn(&Machine, Result<(), ForecastError>),
     ) {
         self.rig();
+        let is_first = *self.first.get_or_insert((session, issued)) == (session, issued) && session == 1;
         for (machine, own) in self.machines.iter().enumerate().filter(|(_, own)| !own.is_paused) {
             for site in own.config.buses.iter().map(|bus| &bus.site) {
                 let bus = self.case.network().bus_index(site.bus).unwrap();
@@ -248,7 +252,10 @@ impl Fleet {
                     Vec::from_iter(trees[bus]),
                     forecast,
                 );
-                let taken = self.rig.offer(machine, site.bus, record).unwrap_or(Ok(()));
+                let taken = self
+                    .rig
+                    .offer(machine, site.bus, ForecastRecord { is_first, ..record })
+                    .unwrap_or(Ok(()));
                 check(own, taken);
             }
         }

@@ -139,8 +139,7 @@ fn a_tree_that_has_lost_every_disk_keeps_room_for_a_silent_device_s_old_setpoint
 }
 
 #[test]
-#[should_panic(expected = "it has room only from")]
-fn known_issue_it_keeps_none_if_the_client_counts_from_1_again() {
+fn it_keeps_that_room_if_the_client_counts_from_1_again() {
     lose_every_disk_beside_a_silent_battery(false, 1);
 }
 
@@ -171,7 +170,6 @@ fn it_keeps_room_for_the_setpoint_of_a_site_that_holds_over_too() {
 }
 
 #[test]
-#[should_panic(expected = "it has room only from")]
-fn known_issue_nor_any_for_a_site_that_holds_over_if_the_client_counts_from_1_minutes_later() {
+fn and_for_a_site_that_holds_over_if_the_client_counts_from_1_minutes_later() {
     lose_every_other_disk_beside_a_site_that_holds_over(1);
 }

@@ -75,10 +75,11 @@ fn a_wiped_bus_whose_clock_stood_still_does_not_doubt_a_session_from_after_its_b
     }
 }
 
-/// The same, but bus 2 is paused too, and bus 0 restarts meanwhile. About one seed in 20 has the timing for it.
+/// The same, but bus 2 is paused too, and bus 0 restarts meanwhile. In about one seed of 100, it gets the next forecast
+/// before it has compared its clock.
 #[test]
 fn a_stopped_clock_that_no_link_shows_does_not_make_the_boot_seem_later() {
-    for seed in 0..100 {
+    for seed in 0..300 {
         let options =
             Options { period: Duration::from_secs(20), links: Profile::Field, seed, ..Options::default() };
         assert_recovers("stop-without-witness", options);

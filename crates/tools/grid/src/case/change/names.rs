@@ -49,6 +49,19 @@ impl Names {
         renumbered("bus", &old.buses, &self.buses)
     }
 
+    /// The new number of each device that has another than in the `old` names, if no second device shares its name.
+    pub fn successors(&self, old: &Self) -> BTreeMap<DeviceId, DeviceId> {
+        let [before, after] = [old, self].map(|names| {
+            let mut owners = BTreeMap::new();
+            for (&number, name) in names.devices.iter().filter(|(_, name)| !name.is_empty()) {
+                owners.entry(name).and_modify(|owner| *owner = None).or_insert(Some(DeviceId(number)));
+            }
+            owners
+        });
+        let pairs = before.into_iter().filter_map(|(name, was)| was.zip(*after.get(name)?));
+        pairs.filter(|(was, is)| was != is).collect()
+    }
+
     /// The numbers themselves, of devices and of buses.
     pub fn renumbered(&self, old: &Self) -> [Vec<u64>; 2] {
         [passed_on(&old.devices, &self.devices), passed_on(&old.buses, &self.buses)]
