@@ -250,9 +250,7 @@ impl Bus {
             self.back_up(scenario);
             (self.store.forecast, self.store.provisional) = (Some((session, issued)), None);
         }
-        if self.agreement.session() == scenario.id_of(SessionId(1)) {
-            self.agreement.hear_that_session_is_first();
-        }
+        tell_if_first(&mut self.agreement, scenario);
     }
 
     pub fn take_provisional_forecast(&mut self, scenario: &Scenario, now: Instant) {
@@ -451,7 +449,15 @@ fn boot(
     agreement.set_machine(
         (scenario.is_on_machine(index) && scenario.bug != Some(Bug::SharedClock)).then_some([1; 4]),
     );
+    tell_if_first(&mut agreement, scenario);
     agreement
+}
+
+/// The forecast says so, and a host gives that again after each boot.
+fn tell_if_first(agreement: &mut Agreement<Toy>, scenario: &Scenario) {
+    if agreement.session() == scenario.id_of(SessionId(1)) {
+        agreement.hear_that_session_is_first();
+    }
 }
 
 fn assess(
