@@ -45,13 +45,15 @@ Finishing writes the switch of the limit, which each renewal writes too, on the 
 A wiped host whose clock was 95 s behind booted while the other host's buses were switched out. It stamped its boot before a session that it had committed.
 As the tree was joined, the stamp and the new tree came over one lane, and the clocks over another. In 3 of 300 seeds of the kept case, the stamp won, and buses reported `failed`.
 
-A stamp that only one clock has vouched for, at a bus that may have been moved, now names its tree. It counts in no other until that bus has met a second clock.
-That needs no round of the comparison in the message, since the stamp's own bus withdraws the name only with the corrected stamp. A host of 0.4.0 drops the name, and is as before.
+| design | verdict |
+| --- | --- |
+| A wiped bus's stamp names its tree, until a second clock has vouched for it | Seeds 74 and 136 still failed. Their disks were damaged and not empty, so the bus had older votes, and counted as sound. Its byte also moved the timing of every test on slow links |
+| In a changed network, a lone clock with no survivor vouches for nothing to others, nor for another tree's session, whatever the disk | Chosen. It changes no message, so it also protects a neighbour of 0.4.0 |
 
 ## A stopped clock that no link shows
 Its test passed with its 100 seeds, and failed with 3 of the next 300. We had [put that down](two-runs.md#what-the-last-row-leaves-open) to stamps that are moved without need.
 But a neighbour that has found a forecast newer than its boot bounds that boot for good, and here it had one. It only looked at its newest forecast, so the bound depended on whether the next came before the clocks were compared.
-It now looks at all that are open. The round in the message was not built, and the cases without any such forecast stay open.
+It now looks at all that are open. That also mends the case of seed 671002233, which failed with 18 of 40 seeds and now with none. The round in the message was not built, and the cases without any such forecast stay open.
 
 ## A curve after a lifting
 In seed 9950000087 a cap held an inverter at 1 kW of 3.7, so its voltage fell and its curve stopped absorbing. At the lifting its real power was back in a second, and its reactive power took 20.

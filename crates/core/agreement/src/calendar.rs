@@ -10,7 +10,7 @@
 
 use crate::timing::Start;
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, LONGEST_LEAD};
-use feederwide_model::{Fingerprint, Instant, UnixTime};
+use feederwide_model::{Instant, UnixTime};
 use std::time::Duration;
 
 /// When some bus has booted.
@@ -20,15 +20,12 @@ pub struct BootStamp {
     pub stamp: UnixTime,
     /// The latest that it can have been, if the clocks have been set forward since. A bus that booted after that has not seen it.
     pub latest: UnixTime,
-    /// The tree that the bus came up in, if it may have been moved there and has yet to meet a second clock.
-    pub lone_in: Option<Fingerprint>,
 }
 
 impl BootStamp {
-    /// As it counts in the tree of this `view`. A lone clock may be far behind, and the news of that can come after the stamp.
-    pub(crate) fn within(self, view: Fingerprint) -> Self {
-        let is_vouched_for = self.lone_in.is_none_or(|tree| tree.has_buses_of(view));
-        if is_vouched_for { self } else { Self { latest: UnixTime::from_micros(i64::MAX), ..self } }
+    /// The same, if nothing bounds the boot.
+    pub(crate) fn unbounded(self) -> Self {
+        Self { latest: UnixTime::from_micros(i64::MAX), ..self }
     }
 
     /// This one, unless one that was told `before` is earlier. Of the same boot, the newer word counts.
@@ -48,6 +45,8 @@ pub struct Clocks {
     pub has_majority: bool,
     /// Whether no other host's clock has gone into it since the boot.
     pub is_lone: bool,
+    /// Whether none has gone into the stamp below.
+    pub has_lone_stamp: bool,
     /// The tree's time at the boot or later, from when that was first known.
     pub booted: Option<UnixTime>,
     /// For how long a neighbour has seen the monotonic clock stand still since then.
@@ -60,8 +59,7 @@ pub(crate) struct Calendar {
     own: Start,
     agreed: Option<Start>,
     pub has_majority: bool,
-    /// Whether the bus may have been moved, and only its own host's clock vouches for its stamp.
-    is_lone: bool,
+    pub is_lone: bool,
     pub booted: Option<UnixTime>,
     /// The time of issue of the first forecast that was [fresh](Self::is_fresh) here.
     pub first_fresh: Option<UnixTime>,
@@ -78,9 +76,9 @@ pub(crate) struct Calendar {
 }
 
 impl Calendar {
-    /// A bus that `may_be_moved` has lost its disk, and may have had its boot stamped in another tree.
+    /// A bus that `may_be_moved` may have lost votes, and may have had its boot stamped in another tree.
     pub fn new(clocks: Clocks, booted_at: Start, may_be_moved: bool, now: Instant) -> Self {
-        let Clocks { own, agreed, has_majority, is_lone, booted, paused } = clocks;
+        let Clocks { own, agreed, has_majority, is_lone, booted, paused, .. } = clocks;
         let zero = |reading: UnixTime| Start::at(now).plus_micros(reading.as_micros().saturating_neg());
         // Without a majority, the tree's time may be that of one clock which is ahead. But that other tree may have had
         // only the one that is behind, and the stamp is then all that speaks against a forgotten commit.
@@ -95,7 +93,7 @@ impl Calendar {
             own: zero(own),
             agreed: agreed.map(zero),
             has_majority,
-            is_lone: is_lone && may_be_moved,
+            is_lone,
             booted,
             first_fresh: None,
             set_forward_us: since_stamp_us(boot_by_now),
@@ -130,13 +128,9 @@ impl Calendar {
         UnixTime::from_micros(stamp.as_micros().saturating_add(self.set_forward_us.max(self.unexplained_us)))
     }
 
-    /// This bus's own boot, which was in this `tree`.
-    pub fn boot(self, tree: Fingerprint) -> Option<BootStamp> {
-        self.booted.map(|stamp| BootStamp {
-            stamp,
-            latest: self.restamp(stamp),
-            lone_in: self.is_lone.then_some(tree),
-        })
+    /// This bus's own boot.
+    pub fn boot(self) -> Option<BootStamp> {
+        self.booted.map(|stamp| BootStamp { stamp, latest: self.restamp(stamp) })
     }
 
     /// Another's, moved by what this bus has seen of the clocks, if that is more.

@@ -49,7 +49,7 @@ layout! {
 
     enum Stance { 0 Active, 1 Passive, 2 Lingering };
 
-    struct BootStamp { stamp, latest, lone_in since 7 };
+    struct BootStamp { stamp, latest };
 
     struct Subtree { height, slow_height, slack, has_border };
 
@@ -234,7 +234,7 @@ layout! {
 
     plain ClockId, Offset, Sum;
 
-    struct Announcement { settings, header, named, void, clocks, round, answers, wire_version, curves since 7, first since 7 };
+    struct Announcement { settings, header, named, void, clocks, round, answers, wire_version, curves since 7 } unsent { is_first };
 
     struct Settings { method, policy };
 

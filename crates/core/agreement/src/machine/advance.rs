@@ -58,13 +58,13 @@ impl<P: Payload> Agreement<P> {
         timers.into_iter().flatten().filter(|&at| at > now).min()
     }
 
-    /// Whether the bus has lost its disk, and has only a clock or two, of other buses than its forecast is for. If those are behind,
+    /// Whether the bus has only one clock, or two and no disk, of other buses than its forecast is for. If those are behind,
     /// a session that it has voted in looks newer than its boot. It would then speak as a survivor, and refute the commit.
     fn has_other_trees_clocks(&self) -> bool {
         let named = &self.forecasts.trees;
         let is_away = !named.is_empty() && !named.iter().any(|&tree| self.membership.view.has_buses_of(tree));
         is_away
-            && !self.membership.disk.has_vote
+            && (!self.membership.disk.has_vote || self.calendar.is_lone)
             && !self.calendar.has_majority
             && !self.recovery.has_survivor()
     }

@@ -50,6 +50,8 @@ impl<P: Payload> Agreement<P> {
         let may_be_moved = !self.membership.disk.has_vote && self.highest_revision(None) > 0;
         let may_move = !self.recovery.has_survivor() || may_be_moved;
         let before = self.calendar;
+        // An old disk looks like a sound one.
+        let may_be_moved = may_be_moved || (clocks.has_lone_stamp && self.highest_revision(None) > 0);
         self.calendar = Calendar::new(clocks, self.booted_at, may_be_moved, now).after(before, may_move);
         self.dirty |= before != self.calendar;
         if before.booted.is_none() {

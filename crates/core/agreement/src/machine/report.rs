@@ -8,13 +8,19 @@ use feederwide_model::{Instant, Port, SessionId, UnixTime};
 impl<P: Payload> Agreement<P> {
     /// The stamp of this bus's boot, and the oldest beyond each port but the `excluded` one.
     pub(super) fn boots(&self, excluded: Option<Port>) -> impl Iterator<Item = Option<BootStamp>> {
-        let moved = |boot| self.calendar.moved(boot).within(self.membership.view);
-        self.peers_except(excluded).map(move |peer| peer.oldest_boot.map(moved)).chain([self.own_boot()])
+        let told = self.peers_except(excluded).map(|peer| Some(self.calendar.moved(peer.oldest_boot?)));
+        told.chain([self.own_boot(excluded.is_some())])
     }
 
-    pub(super) fn own_boot(&self) -> Option<BootStamp> {
-        let view = self.membership.view;
-        Some(self.calendar.boot(self.membership.first_view.unwrap_or(view))?.within(view))
+    /// In a changed network, a lone clock vouches for a boot only within the tree that the bus came up in. It may be far behind,
+    /// and a stamp that `is_told` could reach a joined tree before the news of that.
+    pub(super) fn own_boot(&self, is_told: bool) -> Option<BootStamp> {
+        let may_have_left = is_told || self.membership.is_regrouped(None);
+        let is_unsure = self.calendar.is_lone
+            && may_have_left
+            && !self.recovery.has_survivor()
+            && self.highest_revision(None) > 0;
+        self.calendar.boot().map(|boot| if is_unsure { boot.unbounded() } else { boot })
     }
 
     /// A time by which this bus, or one beyond a port but the `excluded` one, has surely booted.

@@ -206,7 +206,7 @@ impl<P: Payload> Agreement<P> {
         };
         let reply = watermark.reply(self.votes.session().max(self.peers[port].voted));
         let shared_tree = self.membership.seen_tree(&self.forecasts.trees);
-        let own = self.own_boot().zip(shared_tree.or(self.membership.disk.tree));
+        let own = self.own_boot(true).zip(shared_tree.or(self.membership.disk.tree));
         let own = own.map(|(boot, tree)| Informant { booted: boot.latest, tree });
         let older = reply.informant.filter(|older| own.is_none_or(|own| own.tree.has_buses_of(older.tree)));
         RecoveryReply {

@@ -83,7 +83,10 @@ impl<O: Copy> Entry<O> {
 
     /// Finds out whether another tree may have committed the session. Returns whether that cannot be told yet.
     pub fn review_tree(&mut self, now: Instant, past: &Past, calendar: Calendar, issued: UnixTime) -> bool {
-        let is_fresh = calendar.is_fresh(issued, now);
+        // One clock that is behind, and a disk that is old, would make a forecast that it has voted on look new.
+        let is_unsure =
+            calendar.is_lone && past.is_revised() && !past.recovery.has_survivor() && self.is_away(past);
+        let is_fresh = calendar.is_fresh(issued, now) && !is_unsure;
         // If all the clocks are behind, it still shows in when the neighbours knew of the session. They tell of that as the
         // bus catches up. A session that it hears of later only seems so old if its monotonic clock has stood still.
         let may_be_older = calendar.is_near_boot(issued)

@@ -336,7 +336,16 @@ impl TreeClock {
         let agreed = self.agreed().map(|agreed| agreed.reading(now));
         let has_majority = self.sample(None).is_some_and(|sample| sample.len() >= 3);
         let (booted, paused) = (self.booted.map(|(stamp, _)| stamp), self.paused - self.paused_before_stamp);
-        Clocks { own: own.reading(now), agreed, has_majority, is_lone: self.is_lone, booted, paused }
+        let has_lone_stamp = self.booted.is_some_and(|(_, clocks)| clocks == 1);
+        Clocks {
+            own: own.reading(now),
+            agreed,
+            has_majority,
+            is_lone: self.is_lone,
+            has_lone_stamp,
+            booted,
+            paused,
+        }
     }
 
     /// The earliest that the time may be: the tree's, unless only two clocks went into that. Time does not go back, so

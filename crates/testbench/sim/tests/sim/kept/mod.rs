@@ -160,9 +160,10 @@ fn known_issue_a_clock_that_stands_still_before_the_first_session_makes_the_boot
 }
 
 #[test]
-#[should_panic(expected = "was in doubt without having voted")]
-fn known_issue_so_does_a_clock_that_stands_still_after_a_refused_forecast() {
-    assert_recovers("stop-before-any-forecast", with_witnesses(20, Profile::Field, 2, 671002233));
+fn a_clock_that_stands_still_after_a_refused_forecast_does_not() {
+    for seed in 671002220..671002240 {
+        assert_recovers("stop-before-any-forecast", with_witnesses(20, Profile::Field, 2, seed));
+    }
 }
 
 #[test]
