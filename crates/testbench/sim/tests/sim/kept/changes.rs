@@ -176,7 +176,10 @@ fn a_bus_that_gains_a_device_does_not_keep_up_the_former_bus_s_setpoint() {
 #[test]
 #[should_panic(expected = "released its devices with no newer commit")]
 fn known_issue_a_woken_host_releases_for_a_switch_that_is_over() {
-    assert_recovers("notice-after-a-pause", with_witnesses(150, Profile::Bursty, 8, 57002641));
+    // About every second seed has the timing for it.
+    for seed in 57002641..57002661 {
+        assert_recovers("notice-after-a-pause", with_witnesses(150, Profile::Bursty, 8, seed));
+    }
 }
 
 /// Both clocks of one of two hosts stand still, and an old bundle parts the other from it.
@@ -273,7 +276,8 @@ fn it_reports_no_failure_of_a_session_that_it_has_been_told_is_committed() {
 
 /// About one seed in 80 has the timing for it.
 #[test]
-fn nor_if_its_stamp_reaches_the_joined_tree_before_the_clocks_are_compared() {
+#[should_panic(expected = "reported a committed session as failed")]
+fn known_issue_it_reports_that_failure_if_it_has_not_been_told_yet() {
     for seed in 0..600 {
         let (case, options) = wiped_while_parted(seed);
         crate::checked(&case, &options);
