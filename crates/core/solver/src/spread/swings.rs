@@ -101,7 +101,14 @@ impl Swings<'_> {
             other_way[phase] = growths.into_iter().fold(0.0, f64::max) as f32;
         }
         let width_pu = -(overshoot.0 + overshoot.1) as f32;
-        (width_pu >= 0.0).then_some(Window { bound, mw_per_pu, other_way, width_pu })
+        (width_pu >= 0.0).then_some(Window {
+            bound,
+            rating_pu: rating,
+            mw_per_pu,
+            other_way,
+            width_pu,
+            retreat_mw: 0.0,
+        })
     }
 
     fn current_corner(&self, phase: usize, direction: Complex) -> Complex {
