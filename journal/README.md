@@ -44,6 +44,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [A bound that serves at the first try](first-bound.md): why real feeders with margins and extreme prices had no lower bound, a floor under the price of losses, and three ways in place of seven.
 - [When wasting power pays](paid-losses.md): why the iteration cycled on unbalanced feeders whose losses earn money, and attempts at a lower bound there.
 - [Ranges](ranges.md): proving all that a device without a setpoint may do, and when a commit is marked instead.
+- [Too wide](too-wide.md): ranges that no tangent can follow, steppers that cannot be read, and a window that is just out of reach.
 - [Marks](marks.md): letting the commit work them out, and the room of a rating whose flow can reverse.
 
 ## When the forecast is wrong

@@ -56,6 +56,11 @@ impl Consumption {
         self.constant -= power;
     }
 
+    /// The part that does not depend on the voltage.
+    pub fn constant(&self) -> Complex {
+        self.constant
+    }
+
     /// The terms that depend on the voltage.
     pub fn varying(&self) -> &[Term] {
         &self.varying

@@ -3,9 +3,9 @@
 use crate::frozen_tree::FrozenTree;
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
-use feederwide_certificate::Narrowed;
 use feederwide_certificate::unbalanced::{Outlook, judge, summarise_with_outlook};
-use feederwide_model::{BusId, Declaration, Limit, Port, Power};
+use feederwide_certificate::{Narrowed, Tactics};
+use feederwide_model::{BusId, Declaration, Limit, Port, Power, Spread};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -86,6 +86,54 @@ fn no_corner_passes_a_mark_and_few_marks_are_slack() {
     // Marks must often be only just enough, or this would not notice one that is too small.
     assert!(just_marked >= 25, "{just_marked}");
     assert!(narrowed < 2 * reached && wide > 2 * narrowed, "{wide} {narrowed} {reached}");
+}
+
+/// Ranges of up to many ratings, of which some collapse the voltage. Each step of widening is tried.
+#[test]
+fn no_power_flow_passes_the_marks_of_the_widest_ranges() {
+    let counts = feasible_trees().filter_map(|(mut tree, mut sampler)| {
+        let dice = &mut ChaCha8Rng::seed_from_u64(sampler.index(0..1 << 30) as u64);
+        let centre = dice.random_range(0..tree.sites.len());
+        tree.certify_at(centre).ok()?;
+        let silent =
+            Silent::random(dice, tree.case.network(), &tree.setpoints, 0.2, sampler.magnitude(1.0, 15.0));
+        tree.silence(&silent);
+        tree.spreads.iter_mut().for_each(|spread| spread.marks_afterwards = true);
+        let is_moved = |spread: &Spread| !spread.is_none();
+        tree.spreads.iter().any(is_moved).then_some(())?;
+        let at = |widening| FrozenTree { tactics: Tactics { widening, ..tree.tactics }, ..tree.clone() };
+        let mut counts = [0; 2];
+        for tree in (0..=Tactics::MOST_WIDENING).map(at) {
+            let Ok(certificate) = tree.certify_at(centre) else { continue };
+            assert_limits_and_cost(&tree, &certificate);
+            let (marks, problem) = (tree.marks(centre), tree.problem());
+            let is_total =
+                |(&(_, limit), &excess): (&(BusId, Limit), &u16)| limit == Limit::VoltageLow && excess > 850;
+            let may_collapse = marks[1].iter().any(is_total);
+            counts[usize::from(may_collapse)] += 1;
+            for injections in (0..30).map(|_| silent.random_outcome(dice, &tree.setpoints)) {
+                if problem.power_flow(&injections).is_none() {
+                    assert!(may_collapse, "it collapses without a mark");
+                    continue;
+                }
+                for one in problem.violations(&injections).into_iter().filter(|one| one.tolerances() > 1) {
+                    let marked = marks.each_ref().map(|marks| marks.get(&(one.bus, one.limit)).copied());
+                    assert!(
+                        marked.iter().all(|&marked| marked >= Some(one.tolerances())),
+                        "{one:?}: {marked:?}"
+                    );
+                }
+            }
+        }
+        Some([counts[0], counts[1], usize::from(counts == [0; 2]), 1])
+    });
+    let [bounded, collapsing, unproved, trees] =
+        counts.reduce(|| [0; 4], |one, other| std::array::from_fn(|at| one[at] + other[at]));
+    println!(
+        "{bounded} proofs are bounded, and {collapsing} may collapse. {unproved} of {trees} trees have none"
+    );
+    // Most of those have loads that grow with a high power of their voltage.
+    assert!(bounded.min(collapsing) >= 20 && 5 * unproved <= trees);
 }
 
 #[test]

@@ -6,16 +6,15 @@
 
 use super::REMEMBERED_SESSIONS;
 use feederwide_certificate::Origin;
-use feederwide_model::{Approach, Instant, Port};
+use feederwide_model::{Instant, Port};
 use std::time::Duration;
 
 /// The time for a step to go out along a feeder, and for its votes to come back.
 pub(super) const ANSWERING: Duration = Duration::from_millis(1500);
-const MOST_STEPS: u8 = Approach::MOST_SHORTFALL;
 
-/// One bus's part in that.
+/// One bus's part in that, for a remedy with so many steps.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Branches {
+pub(super) struct Branches<const MOST_STEPS: u8> {
     /// Where the parts came from that failed the last attempt to vote.
     failing: Vec<Origin>,
     /// One entry for each step that this bus has asked for.
@@ -27,7 +26,7 @@ pub(super) struct Branches {
     sessions: u8,
 }
 
-impl Branches {
+impl<const MOST_STEPS: u8> Branches<MOST_STEPS> {
     /// It asks for nothing before this time.
     pub fn from(next_step_at: Instant) -> Self {
         Self { next_step_at, ..Self::default() }
@@ -83,6 +82,9 @@ impl Branches {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const MOST_STEPS: u8 = 4;
+    type Branches = super::Branches<MOST_STEPS>;
 
     fn steps(branches: &Branches) -> [u8; 3] {
         [None, Some(0), Some(1)].map(|origin| branches.steps(origin))

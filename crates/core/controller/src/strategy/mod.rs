@@ -72,8 +72,8 @@ pub(crate) struct Strategy {
     pub takes_advice: bool,
     attempt: Attempt,
     tried: Tried,
-    shortfall: Branches,
-    widening: Branches,
+    shortfall: Branches<{ Approach::MOST_SHORTFALL }>,
+    widening: Branches<{ Tactics::MOST_WIDENING }>,
     /// Its one step ends the insisting on room.
     room: Ladder,
     bounds: Bounds,

@@ -58,16 +58,16 @@ pub(super) const DEEP_STRAINED_PREMIUM: f64 = -5.0;
 ///
 /// The centre picks the [way to a lower bound](super::bounds).
 pub(crate) const STAGES: [(Duration, Tactics); 11] = [
-    (Duration::from_secs(10), widening(7.0, narrowing(Tactics::USUAL))),
+    (Duration::from_secs(10), narrowing(Tactics::USUAL)),
     (LATE, Tactics::USUAL),
-    (Duration::from_secs(19), widening(1.0, doubting(3.0))),
-    (Duration::from_secs(22), widening(2.5, doubting(8.0))),
-    (Duration::from_secs(25), widening(7.0, Tactics::USUAL)),
-    (Duration::from_secs(31), widening(11.0, Tactics::USUAL)),
+    (Duration::from_secs(19), doubting(3.0)),
+    (Duration::from_secs(22), doubting(8.0)),
+    (Duration::from_secs(25), Tactics::USUAL),
+    (Duration::from_secs(31), Tactics::USUAL),
     (Duration::from_secs(35), Tactics::USUAL),
-    (Duration::from_secs(41), widening(2.5, narrowing(doubting(3.0)))),
-    (Duration::from_secs(43), widening(1.0, narrowing(doubting(8.0)))),
-    (Duration::from_secs(45), widening(7.0, Tactics::USUAL)),
+    (Duration::from_secs(41), narrowing(doubting(3.0))),
+    (Duration::from_secs(43), narrowing(doubting(8.0))),
+    (Duration::from_secs(45), Tactics::USUAL),
     (GIVING_UP_COST, doubting(50.0)),
 ];
 
@@ -81,8 +81,4 @@ const fn doubting(edge_doubts: f64) -> Tactics {
 
 const fn narrowing(tactics: Tactics) -> Tactics {
     Tactics { narrows_regions: true, ..tactics }
-}
-
-const fn widening(spreads_per_pu: f64, tactics: Tactics) -> Tactics {
-    Tactics { spreads_per_pu, ..tactics }
 }

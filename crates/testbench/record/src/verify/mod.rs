@@ -19,6 +19,7 @@ mod steps;
 mod switching;
 mod timeline;
 mod verdict;
+mod wide;
 mod widths;
 mod windows;
 

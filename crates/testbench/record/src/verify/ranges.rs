@@ -6,10 +6,13 @@
 use super::timeline::SessionHistory;
 use feederwide_grid::Problem;
 use feederwide_grid::generate::Sampler;
-use feederwide_model::{Connection, InjectionRange, Power, Setpoint, tolerance};
+use feederwide_model::{Connection, InjectionRange, Limit, Power, Setpoint, Site, Violation, tolerance};
+use std::collections::BTreeMap;
 
 /// So many more corners are drawn at random.
 const MIXTURES: usize = 8;
+/// The way from a corner that collapses to the commit has so many steps.
+const STEPS_BACK: u8 = 8;
 
 /// What is wrong with a recorded range in itself, if anything.
 pub fn fault(own: &SessionHistory, problem: Problem) -> Option<String> {
@@ -59,6 +62,34 @@ pub fn outcomes(own: &SessionHistory, problem: Problem, committed: &[Power]) -> 
     (0..MIXTURES).for_each(|_| add(&mut |_, _| [(); 3].map(|()| sampler.index(0..2) == 1)));
     outcomes.retain(|injections| injections != committed);
     outcomes
+}
+
+/// The nearest to these `injections` that have a power flow, if the devices at buses that are marked as able to collapse go only
+/// a part of the way from the `committed` ones. No limit has a meaning without a power flow.
+pub fn short_of_collapse(
+    own: &SessionHistory,
+    problem: Problem,
+    committed: &[Power],
+    injections: &[Power],
+) -> Vec<Power> {
+    let is_total =
+        |mark: &&Violation, site: &Site| mark.limit == Limit::VoltageLow && mark.excess() >= site.v_min_pu;
+    let lowest = BTreeMap::from_iter(
+        own.exposed.iter().filter(|mark| mark.limit == Limit::VoltageLow).map(|mark| (mark.bus, mark)),
+    );
+    let may_collapse = |site: &Site| lowest.get(&site.bus).is_some_and(|mark| is_total(mark, site));
+    let marked = Vec::from_iter(problem.devices().map(|(bus, ..)| may_collapse(&problem.sites()[bus])));
+    let partly = |share: f64| {
+        let between = |((to, from), &is_marked): ((&Power, &Power), &bool)| match is_marked {
+            true => Power { p: to.p + share * (from.p - to.p), q: to.q + share * (from.q - to.q) },
+            false => *to,
+        };
+        Vec::from_iter(injections.iter().zip(committed).zip(&marked).map(between))
+    };
+    let mut tries = (0..=STEPS_BACK)
+        .filter(|_| marked.contains(&true))
+        .map(|step| partly(f64::from(step) / f64::from(STEPS_BACK)));
+    tries.find(|at| problem.power_flow(at).is_some()).unwrap_or_else(|| injections.to_vec())
 }
 
 /// The corner at these ends, with a held setpoint if that goes the same way as the real power.

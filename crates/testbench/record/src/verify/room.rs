@@ -2,9 +2,9 @@
 //!
 //! That judges the cost of a commit which keeps room, and the excesses that it declares where it keeps none.
 
-use super::positions;
 use super::timeline::SessionHistory;
 use super::windows::{Reversal, reversals};
+use super::{positions, wide};
 use crate::RecordedRange;
 use feederwide_central as central;
 use feederwide_grid::{LegExtremes, Problem, Room};
@@ -44,6 +44,8 @@ pub struct Enclosure<'a> {
     ranges: Vec<InjectionRange>,
     committed: Vec<Power>,
     buses: Vec<Vec<LegExtremes>>,
+    /// Of each bus's voltages, as they bear on its marks. Infinite on a feeder whose ranges are enclosed only in part.
+    widths_pu: Vec<f64>,
     /// For each bus, or for none.
     reversals: Vec<Option<Reversal>>,
     /// By how much each bus's bounded flow rises, and falls, in exact power flows at corners of the ranges.
@@ -68,6 +70,19 @@ impl<'a> Enclosure<'a> {
         };
         let corners = positions::corners(own, problem);
         let ranges = own.has_ranges().then(|| Vec::from_iter(problem.devices().enumerate().map(range)))?;
+        let whole = ranges;
+        let (ranges, buses) = wide::MOST_SWINGS_PU.into_iter().find_map(|most_pu| {
+            let ranges = wide::shrunk(problem, &whole, most_pu);
+            positions::enclose_legs(problem, &ranges, &corners).map(|buses| (ranges, buses))
+        })?;
+        let mut widths_pu =
+            Vec::from_iter(buses.iter().map(|legs| legs.iter().map(|leg| leg.width[0]).fold(0.0, f64::max)));
+        for ((bus, ..), _) in
+            problem.devices().zip(whole.iter().zip(&ranges)).filter(|(_, (whole, part))| whole != part)
+        {
+            widths_pu[bus] = f64::INFINITY;
+        }
+        let widths_pu = wide::with_those_of_feeders(problem, widths_pu);
         let flows_at = |problem: Problem, injections: &[Power]| -> BTreeMap<_, _> {
             let state = problem.flow_limits().next().and_then(|_| problem.power_flow(injections));
             let flows = state.iter().flat_map(|state| problem.bounded_flows(state));
@@ -84,17 +99,23 @@ impl<'a> Enclosure<'a> {
             })
         };
         let flows_mw = problem.sites().iter().map(|site| swings_mw(site.bus)).collect();
-        let (buses, reversals) = (
-            positions::enclose_legs(problem, &ranges, &corners)?,
-            reversals(problem, committed, &ranges).unwrap_or_default(),
-        );
-        Some(Self { problem, ranges, committed: committed.to_vec(), flows_mw, bounded, buses, reversals })
+        let reversals = reversals(problem, committed, &ranges).unwrap_or_default();
+        Some(Self {
+            widths_pu,
+            problem,
+            ranges,
+            committed: committed.to_vec(),
+            flows_mw,
+            bounded,
+            buses,
+            reversals,
+        })
     }
 
     /// The least costs of setpoints that keep room for the ranges wherever the commit does: exactly, and then as its votes may
     /// have estimated. Any windows that it keeps are tried first. Each is solved for only if it is asked for.
     pub fn least_costs(&self) -> impl Iterator<Item = f64> {
-        let has_windows = self.reversals.iter().flatten().any(Reversal::is_kept);
+        let has_windows = self.reversals.iter().flatten().any(Reversal::is_partly_kept);
         let kinds = [true, false].into_iter().filter(move |with_windows| has_windows || !with_windows);
         kinds
             .flat_map(|with_windows| [0.0, ESTIMATE_TOLERANCES].map(|tolerances| (with_windows, tolerances)))
@@ -110,7 +131,7 @@ impl<'a> Enclosure<'a> {
     fn rooms(&self, tolerances: f64, slack: f64, with_windows: bool) -> Vec<Room> {
         let mut rooms = Vec::from_iter((0..self.buses.len()).map(|bus| self.room(bus, tolerances, slack)));
         for (room, reversal) in rooms.iter_mut().zip(&self.reversals) {
-            if let Some(reversal) = reversal.filter(|own| with_windows && own.is_kept()) {
+            if let Some(reversal) = reversal.filter(|own| with_windows && own.is_partly_kept()) {
                 reversal.keep_in(room, tolerances - slack);
             }
         }
@@ -123,6 +144,7 @@ impl<'a> Enclosure<'a> {
         let movable_mw = self.movable_mw();
         let may_be_needless = |&(bus, own): &(usize, Reversal)| {
             own.excess() > NEEDLESS_SHARE
+                && self.widths_pu[bus].is_finite()
                 && own.may_fit()
                 && (movable_mw[bus][0]..movable_mw[bus][1]).contains(&own.needed_mw())
         };
@@ -204,17 +226,22 @@ impl<'a> Enclosure<'a> {
     /// One of the `exposed` limits that the ranges cannot take nearly as far as is declared.
     pub fn overstated(&self, exposed: impl IntoIterator<Item = Violation>) -> Option<Violation> {
         let places = BTreeMap::from_iter(self.problem.sites().iter().map(|site| site.bus).zip(0..));
-        exposed.into_iter().find(|declared| {
+        exposed.into_iter().filter(|mark| self.widths_pu[places[&mark.bus]].is_finite()).find(|declared| {
             let (bus, kind) = (places[&declared.bus], declared.limit);
             let Some(cost) = self.problem.limited_site(bus).limit_cost(kind) else {
                 return self.overstates_flow(bus, *declared);
             };
-            let widest_pu = self.buses[bus].iter().map(|leg| leg.width[0]).fold(0.0, f64::max);
+            let widest_pu = self.widths_pu[bus];
+            // A mark that takes a voltage to 0 says only that no floor was proved under it.
+            let excess = declared.excess().min(if kind == Limit::VoltageLow {
+                cost.limit.at / 2.0
+            } else {
+                f64::INFINITY
+            });
             let residual = tolerance::RESIDUAL_PU / tolerance::VOLTAGE_PU * kind.tolerance();
             self.buses[bus].iter().all(|LegExtremes { worst, width, .. }| {
                 let loosely = (LOOSE_SHARE + LOOSE_SHARE_PER_PU * widest_pu) * width[kind as usize];
-                declared.excess()
-                    > kind.excess(cost.limit.at, worst[kind as usize] + kind.sign() * loosely) + residual
+                excess > kind.excess(cost.limit.at, worst[kind as usize] + kind.sign() * loosely) + residual
             })
         })
     }

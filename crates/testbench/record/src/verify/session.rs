@@ -340,6 +340,7 @@ impl SessionCheck<'_> {
             moved.flat_map(|problem| outcomes.iter().chain([&committed]).map(move |at| (problem, at)));
         let fault =
             outcomes.iter().map(|at| (as_given, at)).chain(moved).find_map(|(problem, injections)| {
+                let injections = &ranges::short_of_collapse(self.own, problem, &committed, injections);
                 let assessment = problem.assess(injections);
                 let is_declared = as_given.is_best_effort() || !self.own.exposed.is_empty();
                 let is_broken = match is_declared && assessment.worst_excess.is_finite() {

@@ -6,8 +6,10 @@ use feederwide_model::{InjectionRange, Limit, Power};
 
 /// A rating may keep its room as a window if the ranges can move its flow one way by this share of it.
 const REVERSING_SHARE: f64 = 0.7;
-/// A commit is not credited with a window that it misses by more than this share of the rating.
+/// A commit has its window if it misses that by no more than this share of the rating...
 const MISSED_SHARE: f64 = 0.05;
+/// ...and is credited with the part that it has, up to this share.
+const PARTLY_MISSED_SHARE: f64 = 0.55;
 
 /// What the ranges can do to one rated line. Each pair is for import, and for export.
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +68,11 @@ impl Reversal {
     /// Whether the commit has about all of its window.
     pub fn is_kept(&self) -> bool {
         self.excess() < MISSED_SHARE
+    }
+
+    /// Whether it has a part that is worth credit.
+    pub fn is_partly_kept(&self) -> bool {
+        self.excess() < PARTLY_MISSED_SHARE
     }
 
     /// Whether any flow could have it.

@@ -268,11 +268,10 @@ fn a_narrow_window_is_kept_and_costs_no_time() {
     assert!(summary.sessions[2].decided_s < Some(5.0), "{:?}", summary.sessions);
 }
 
-/// If the plant stops, the line must carry the load alone. So that must draw less, although the line then exports more.
-#[test]
-fn so_does_one_of_an_unbalanced_feeder_that_could_import_too_much() {
-    let rows = |n| format!("\n{n},0,,1,2000,0,,\n{n},1,0,,130,,0,130\n{n},1,1,,-120,,-120,0");
-    let case = case_of([
+/// If the plant stops, the line must carry the load alone. That can draw as little as `least_kw`.
+fn load_behind_a_plant(least_kw: f64) -> Case {
+    let rows = |n| format!("\n{n},0,,1,2000,0,,\n{n},1,0,,130,,0,130\n{n},1,1,,-120,,-120,-{least_kw}");
+    case_of([
         "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,1,,,,1,1,0\n1,0,1,0.02,0.02,0.08,0.9,1.1,",
         "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,1,solar,200,0,-15,10,0\n1,1,1,flex,200,0,200,100,0",
         "session,energy_price,loss_price\n1,80,50\n2,80,50\n3,80,50",
@@ -280,8 +279,24 @@ fn so_does_one_of_an_unbalanced_feeder_that_could_import_too_much() {
             "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw{}",
             [1, 2, 3].map(rows).concat()
         ),
-    ]);
+    ])
+}
+
+/// The load must draw less, although the line then exports more.
+#[test]
+fn so_does_one_of_an_unbalanced_feeder_that_could_import_too_much() {
+    let case = load_behind_a_plant(0.0);
     assert_safe(&case, &committed(&case, &losing(0, 2)), [0.0, 0.13]);
+}
+
+/// The line carries 80 kW. Without any window the load would take 120.
+#[test]
+fn a_window_that_is_just_out_of_reach_is_given_up_only_in_part() {
+    for (least_kw, most_kw) in [(81.0, 84.0), (86.0, 94.0)] {
+        let record = committed(&load_behind_a_plant(least_kw), &losing(0, 2));
+        let told = record.setpoints.iter().find(|row| row.session.0 == 3 && row.device.0 == 1).unwrap();
+        assert!(-told.setpoint.p < most_kw / 1e3, "{told:?}");
+    }
 }
 
 /// This record is that of a tree which keeps no window: the plant gives all its sun, and the line is marked.
@@ -389,11 +404,43 @@ fn known_issue_a_proof_that_is_short_exposes_all_the_limits_that_nearly_bind() {
     assert!(exposed <= 1, "{exposed} limits with their room are exposed");
 }
 
-/// The plant can move its voltage by 0.27 pu.
+/// The plant can move its voltage by 0.27 pu, and the iteration does not come to rest with that.
 #[test]
-#[should_panic(expected = "too wide for any proof")]
+#[should_panic(expected = "has not converged")]
 fn known_issue_no_bound_is_proved_for_the_widest_unbalanced_ranges() {
     commit_with_a_silent_device("widest-range");
+}
+
+/// The inverter at the end of a weak spur has never answered. Its sun can move its voltage by over 0.6 pu.
+#[test]
+fn a_range_that_no_tangent_can_follow_is_marked_and_fails_no_session() {
+    let rows = |n| format!("\n{n},1,,1,100,1,,\n{n},3,0,,35,,0,35\n{n},1,1,,15,,0,15");
+    let case = case_of([
+        "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,123,,,,1,1,0 -120 120
+         1,0,1,0.1,0.1,,0.9,1.1,\n2,1,1,6,15,,0.9,1.1,\n3,2,1,4,1,,0.9,1.1,",
+        "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw
+         0,3,1,solar,50,,-15,600,130,1.5\n1,1,1,solar,20,,-15,600,130,",
+        "session,energy_price,loss_price\n1,80,50\n2,80,50\n3,80,50",
+        &format!(
+            "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw{}",
+            [1, 2, 3].map(rows).concat()
+        ),
+    ]);
+    let lost = script("who = { devices = [0] }; session = 1", "'unreachable'");
+    let options = with_script(&format!("lead_in_s = 60.0\nfrom_boot = true\n{lost}"));
+    let Trial { summary, mut record, .. } = passed(&case, &options);
+    assert!(summary.sessions.iter().all(|one| one.decided_s.is_some()), "{:?}", summary.sessions);
+    assert!(record.exposed.iter().all(|row| row.violation.bus > BusId(1)), "{:?}", record.exposed);
+
+    // Twice that sun has no power flow, and only a mark that takes the voltage to 0 excuses that.
+    record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.p_mw[1] = 0.07);
+    let collapses = |record: &Record| {
+        let breaches = verify(&case, record, &summary.allowances(&options)).unwrap().breaches;
+        breaches.iter().any(|one| one.detail.contains("collapses"))
+    };
+    assert!(!collapses(&record));
+    record.exposed.retain(|row| row.violation.limit != Limit::VoltageLow || row.violation.excess() < 0.9);
+    assert!(collapses(&record));
 }
 
 /// Its sun alone breaks the limit, and it is back 5 s into the second session.
@@ -450,8 +497,7 @@ fn a_fast_tree_soon_stops_insisting_on_room_that_no_proof_allows() {
 
 /// The plant can lower its voltage by 0.12 pu. `verify` finds no enclosure of that, and so credits no room.
 #[test]
-#[should_panic(expected = "over the optimum")]
-fn known_issue_the_check_calls_the_room_for_a_very_wide_range_too_dear() {
+fn the_check_credits_a_range_that_it_can_enclose_only_in_part() {
     commit_with_a_silent_device("no-enclosure");
 }
 
@@ -473,9 +519,9 @@ fn known_issue_no_bound_is_proved_for_the_widest_balanced_ranges() {
     commit_with_a_silent_device("widest-balanced");
 }
 
+/// The range of the silent battery holds its whole curve, so its bus need not declare first.
 #[test]
-#[should_panic(expected = "not proved to be within")]
-fn known_issue_dear_room_can_leave_an_unbalanced_session_unproved() {
+fn dear_room_beside_a_silent_curve_is_proved() {
     let (case, _) = with_a_silent_device("dear-unproved");
     committed(&case, &with_script(&script("who = { devices = [0, 1] }; session = 2", "'unreachable'")));
 }

@@ -2,6 +2,7 @@
 //!
 //! A term of `conj(i)` is `f = k u^α conj(u)^β`, with `β = n/2` and `α = β - 1`. Along a straight step `d`, its second
 //! derivative is at most `(|α (α - 1)| + 2 |α β| + |β (β - 1)|) |f| |d / u|²`, and the tangent's error is half of that.
+//! For a constant power it is exactly `s d² / (u₀² u)`.
 //!
 //! A change `δs` within the ranges draws `w` times its current at the centre `u₀`, where `conj(w) = u₀ / u`. The ranges are convex
 //! and hold the expected point, so a real `w` from 0 to 1 gives the current of some other change. Only the rest of `w` is an error.
@@ -71,7 +72,7 @@ impl Change {
 ///
 /// What the `change` draws at the region's centre is left to the caller. The rest is in the spread, with what the wider region
 /// adds to the error, so that the cost is charged for neither. That holds only for voltages whose part along the centre is above
-/// the `floor`, which the caller must prove.
+/// the [`floor`](super::floor).
 pub fn current(
     leg: &Leg,
     consumption: &Consumption,
@@ -88,10 +89,14 @@ pub fn current(
         return None;
     }
     let bend = |n: f64| (n - 2.0).abs() * ((n - 4.0).abs() + 3.0 * n.abs()) / 8.0;
-    let error_within = |least, reach| consumption.greatest([least, centre + reach], 3, bend) * reach * reach;
-    let error = error_within(centre - near, near);
+    let error = consumption.greatest([centre - near, centre + near], 3, bend) * near * near;
+    let bent_from =
+        |least| consumption.greatest([least, centre + far], 3, |n| if n == 0.0 { 0.0 } else { bend(n) });
     // A second derivative that grows as the voltage falls is convex, and the start of a step counts twice as much as its end.
-    let further = ((2.0 * error_within(centre, far) + error_within(least, far)) / 3.0 - error).max(0.0);
+    let of_varying = (2.0 * bent_from(centre) + bent_from(least)) / 3.0 * far * far;
+    let of_constant =
+        consumption.constant().norm() * square_over_voltage(centre, far, least) / (centre * centre);
+    let further = (of_varying + of_constant - error).max(0.0);
     let (mut slope, incidence) = (Matrix::zeros(), padded::incidence(leg));
     slope.fixed_view_mut::<2, 2>(0, 0).copy_from(&consumption.current_slope(across));
     let tangent = Enclosure {
@@ -101,6 +106,42 @@ pub fn current(
         spread: Zonotope::from_box(&change.errors(centre, far, least).map(|side| side + further), &[across]),
     };
     Some(tangent.mapped(&incidence.transpose()))
+}
+
+/// The same for a [flat](super::flat) bus, and only for the ranges. It has no slope, and includes all that the `change` draws.
+///
+/// With `ρ = centre / (2 floor)`, the factor `u₀ / u` lies in the disc of the radius `ρ` about `ρ`.
+pub fn flat_current(
+    leg: &Leg,
+    consumption: &Consumption,
+    region: &Region,
+    change: &Change,
+    floor: f64,
+) -> Enclosure {
+    let across = leg.voltage(&phasors(&region.centre));
+    let (centre, radii) = (across.norm(), region.widest());
+    let (least, most) = (floor.min(centre), centre + radii[leg.from] + leg.to.map_or(0.0, |to| radii[to]));
+    let varying = |ends| consumption.greatest(ends, 1, |n| f64::from(n != 0.0));
+    let (expected, [ahead, back, left, right]) = (consumption.constant().conj(), change.extents);
+    let corners = [(ahead, left), (ahead, -right), (-back, left), (-back, -right)];
+    let extents = [Complex::ONE, -Complex::ONE, Complex::I, -Complex::I].map(|side| {
+        let along = |power: Complex| (power * side.conj()).re;
+        let reached = corners.map(|(re, im)| expected + Complex::new(re, im)).map(|at| along(at) + at.norm());
+        let of_constant = reached.into_iter().fold(0.0, f64::max) / (2.0 * least) - along(expected) / centre;
+        of_constant.max(0.0) + varying([least, most]) + varying([centre; 2])
+    });
+    let current = Enclosure::constant(padded::vector(&[consumption.current(across)]));
+    Enclosure { spread: Zonotope::from_box(&extents, &[across]), ..current }
+        .mapped(&padded::incidence(leg).transpose())
+}
+
+/// The most that `|d|² / |u|` can be, if `u = u₀ + d` is within `reach` of the `centre`, and at `least` so far along that.
+///
+/// There `|u|² >= |d|² + k`, with `k = centre (2 least - centre)`. So the error of a constant power grows no faster than a wide region does.
+fn square_over_voltage(centre: f64, reach: f64, least: f64) -> f64 {
+    let k = centre * (2.0 * least - centre);
+    let share = if k > 0.0 { reach / (reach * reach + k).sqrt() } else { (1.0 - k / (least * least)).sqrt() };
+    reach * share.min(reach / least)
 }
 
 #[cfg(test)]
@@ -138,7 +179,7 @@ mod tests {
         fn so_is_one_far_from_the_centre_with_any_change(
             (exponent, size) in (-4.0..10.0, prop_oneof![Just(0.0), 0.0..1.0]),
             turns in any::<[u8; 5]>(),
-            (radius, floor, legs) in (0.01..1.5, 0.3..1.1f64, 1..=2usize),
+            (radius, floor, legs) in (0.01..3.0, 0.3..1.1f64, 1..=2usize),
             shares in prop::array::uniform3(prop_oneof![Just(0.0), Just(1.0), 0.0..1.0]),
         ) {
             let [power, centre, direction, steps @ ..] = turns.map(|turn| Complex::cis(turn.into()));
@@ -158,6 +199,11 @@ mod tests {
             let error = (load.current(voltage) + drawn(voltage) - tangent - excused * drawn(centre)) * centre.conj() / centre.norm();
             for (reached, extent) in [error.re, -error.re, error.im, -error.im].into_iter().zip(found.spread.extents(0, centre)) {
                 prop_assert!(reached <= extent + found.error[0] + 1e-9, "{reached} is beyond {extent}");
+            }
+            let flat = flat_current(&LEG, &load, &region, &change, floor);
+            let moved = (load.current(voltage) + drawn(voltage) - phasors(&flat.value)[0]) * centre.conj() / centre.norm();
+            for (reached, extent) in [moved.re, -moved.re, moved.im, -moved.im].into_iter().zip(flat.spread.extents(0, centre)) {
+                prop_assert!(reached <= extent + 1e-9, "{reached} is beyond {extent} without a slope");
             }
         }
     }

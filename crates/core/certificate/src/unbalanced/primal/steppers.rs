@@ -13,7 +13,8 @@
 //! the rest is assumed to be within its bound, and the votes prove that the phasors then stay where that bound holds.
 
 use super::enclosure::{Enclosure, Region, gains};
-use feederwide_model::padded::{self, Matrix, PerPhasor, Vector, magnitudes, phasors};
+use super::flat::around;
+use feederwide_model::padded::{self, Matrix, PerPhasor, Vector, magnitudes};
 use feederwide_model::{Branch, TapSide, Wiring, Zonotope};
 
 /// What the capacitors of a bus may draw more, while its voltages are in this `region`.
@@ -23,7 +24,7 @@ pub fn capacitors(wiring: &Wiring, region: &Region) -> Zonotope {
         return Zonotope::default();
     }
     let rest = steps.iter().map(|step| gains(step) * region.widest()).sum();
-    steps.iter().map(|step| step * region.centre).chain(around(&rest, &region.centre)).collect()
+    Zonotope::from_iter(steps.iter().map(|step| step * region.centre)) + around(&rest, &region.centre)
 }
 
 /// The generators of `e` and of `j`, in pairs. One share moves both, so that a load of constant power keeps the parent's current still.
@@ -59,9 +60,9 @@ impl Taps {
         }
         let of_steps = (steps.iter().flatten().map(padded::scaling))
             .map(|step| [step * voltage, ratio.tr_mul(&(step * current))]);
-        let of_voltage = around(&in_series, &voltage).map(|side| [side, Vector::zeros()]);
-        let of_current = around(&rest(&current, current_moved), &voltage)
-            .map(|side| [Vector::zeros(), ratio.tr_mul(&side)]);
+        let boxes = [in_series, rest(&current, current_moved)].map(|radii| around(&radii, &voltage));
+        let of_voltage = boxes[0].generators().iter().map(|&side| [side, Vector::zeros()]);
+        let of_current = boxes[1].generators().iter().map(|side| [Vector::zeros(), ratio.tr_mul(side)]);
         Self(of_steps.chain(of_voltage).chain(of_current).collect())
     }
 
@@ -84,10 +85,4 @@ impl Taps {
         }
         drawn
     }
-}
-
-/// The generators of a box about each of some discs, along these `axes`.
-fn around(radii: &PerPhasor, axes: &Vector) -> impl Iterator<Item = Vector> + use<> {
-    let extents = Vec::from_iter(radii.iter().flat_map(|&radius| [radius; Zonotope::BOX_NUMBERS]));
-    Zonotope::from_box(&extents, &phasors(axes)).generators().to_vec().into_iter()
 }
