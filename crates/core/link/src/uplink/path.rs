@@ -13,8 +13,6 @@ const LEAST_SAMPLES: usize = 8;
 const CLEAR_US: i64 = 150_000;
 /// One with this much above the usual, and their spread again, may have met one.
 const QUEUED_US: i64 = 250_000;
-/// Without usual delays, so many round trips in a row that each take longer than this are taken for a queue.
-const BLIND_QUEUE: Duration = Duration::from_millis(1500);
 /// A path that has had no echo for this long may be cut.
 const HEARD_FOR: Duration = Duration::from_secs(6);
 
@@ -47,10 +45,6 @@ pub(super) struct Path {
     usual: VecDeque<[i64; 2]>,
     /// The least of the lags, and what nine in ten of them and of the round trips stay within.
     bounds: Option<[i64; 3]>,
-    /// How many of the samples so far were calm ones. The first are taken whatever the host has sent.
-    calm: usize,
-    /// The newest round trips in a row that were longer than [`BLIND_QUEUE`].
-    long: usize,
     heard_at: Instant,
     /// When the newest datagram left, and how long it seems to have queued, if it has.
     pub queue: Option<(Instant, Duration)>,
@@ -78,16 +72,9 @@ impl Path {
         if is_unexplained {
             sign = Sign::Unsure;
         }
-        let round_trip = (now - echo.sent_at).saturating_sub(echo.held);
         let is_least = self.bounds.is_none_or(|[least, ..]| lag < least);
         if is_unexplained || is_least || own_queue_us < QUEUED_US {
-            self.add_usual([lag, round_trip.as_micros() as i64]);
-        }
-        // A round trip needs no usual delay to compare with, though half of it may be the other host's queue.
-        self.calm = self.calm.saturating_add(usize::from(own_queue_us < QUEUED_US));
-        self.long = if round_trip > BLIND_QUEUE { self.long.saturating_add(1) } else { 0 };
-        if self.calm < LEAST_SAMPLES && self.long >= LEAST_SAMPLES && own_queue >= round_trip / 2 {
-            sign = Sign::Queue(round_trip.min(own_queue));
+            self.add_usual([lag, (now - echo.sent_at).saturating_sub(echo.held).as_micros() as i64]);
         }
         self.heard_at = now;
         self.queue = if let Sign::Queue(queue) = sign { Some((echo.sent_at, queue)) } else { None };
