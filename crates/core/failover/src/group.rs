@@ -148,6 +148,11 @@ impl Group {
         Self { home, standbys, witnesses, vacant: 0, refill: None, term: Term::Short }
     }
 
+    /// Whether its holder may ask for long leases.
+    pub fn rests(&self) -> bool {
+        self.term == Term::Long
+    }
+
     /// For how long a member can be bound, and so waits after its start.
     pub fn longest_grant(&self, timing: LeaseTiming) -> Duration {
         timing.of(self.term != Term::Short).grant

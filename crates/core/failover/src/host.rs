@@ -309,7 +309,7 @@ impl Failover {
         self.origin.take()
     }
 
-    /// Wraps a datagram from one of a shard's buses for each other candidate that is heard. Send each to its host, once.
+    /// Wraps a datagram from one of a shard's buses for up to three other candidates that are heard. Send each to its host, once.
     ///
     /// This is the way round a cut between two live hosts. A shard's standbys have the addresses and the keys of its links
     /// already, so they learn nothing new. Each passes it on once, and the link drops the duplicates.
@@ -332,7 +332,7 @@ impl Failover {
                 }
             })
         };
-        let usable = self.peers.iter().filter(is_usable).filter(is_asked);
+        let usable = self.peers.iter().filter(is_usable).filter(is_asked).take(SIZE / 2);
         let wrapped = usable.filter_map(|peer| Some((peer.host, peer.wrap(forward.clone())?)));
         // Links leave room for this, unless all their counters are near their ends.
         wrapped.filter(|(_, bytes)| bytes.len() <= MAX_PAYLOAD_BYTES).collect()

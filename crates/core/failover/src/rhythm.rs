@@ -10,7 +10,7 @@
 use crate::group::SIZE;
 use crate::peer::Peer;
 use crate::seat::Seat;
-use crate::{Failover, Group, Term};
+use crate::{Failover, Group};
 use feederwide_model::timings::{HOST_HEARTBEAT, LEASE, LONGEST_DELAY};
 use feederwide_model::{HostId, Instant};
 use std::time::Duration;
@@ -96,7 +96,7 @@ impl Failover {
         let may_rest = || {
             // A successor would need too long for its claim.
             let slow = self.peers.iter().filter(|peer| peer.is_slow(now)).count();
-            self.seats.iter().all(|seat| seat.member.group().term == Term::Long)
+            self.seats.iter().all(|seat| seat.member.group().rests())
                 && !self.is_clock_just_set()
                 && slow < SIZE / 2
         };

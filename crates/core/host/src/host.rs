@@ -205,7 +205,10 @@ impl<T: Tap> Host<T> {
             // Even a controller that has only just booted may have a successor, but its own shard cannot have heard that.
             let (is_caught_up, shard) = (*is_caught_up, *shard);
             self.tap.given_datagram(&config.site, controller, port);
-            self.schedule.mark(Task::Controller(place));
+            // Most datagrams of a train are copies, which change nothing.
+            if origin.is_some() {
+                self.schedule.mark(Task::Controller(place));
+            }
             if controller.take_clock_jump() && !self.is_in_shard(from, shard) {
                 self.share_clock_jump(place, now);
             }

@@ -168,8 +168,20 @@ mod tests {
     }
 
     #[test]
+    fn a_further_standby_takes_no_mark_of_the_first_four_candidates() {
+        for (revert_s, rank) in (12..100).flat_map(|revert_s| [4, 5].map(|rank| (revert_s, Some(rank)))) {
+            let timing = DeviceTiming { revert: Duration::from_secs(revert_s), ..Default::default() };
+            let is_shared = |found_s| {
+                let mark_s = mark_after(Claim(found_s), timing, rank).0;
+                mark_s != found_s && (mark_s as i32) < LEAST_RANKED_S
+            };
+            assert!((0..110).all(is_shared) && !has_own_marks(timing, rank));
+        }
+    }
+
+    #[test]
     fn no_host_with_a_shorter_timer_chooses_a_mark_that_another_counts_as_its_own() {
-        let hosts = (4..100).flat_map(|revert_s| (0..6).map(move |rank| (revert_s, Some(rank))));
+        let hosts = (4..100).flat_map(|revert_s| (0..4).map(move |rank| (revert_s, Some(rank))));
         let mut ranks = std::collections::BTreeMap::new();
         for (revert_s, rank) in hosts.rev() {
             let timing = DeviceTiming { revert: Duration::from_secs(revert_s), ..Default::default() };

@@ -21,14 +21,16 @@ struct Rates {
     link: f64,
     /// For each host that it grants leases with.
     peer: f64,
+    /// The same in groups that rest between sessions.
+    resting_peer: f64,
     /// For each bus whose records it copies to a standby, or is sent.
     copy: f64,
     /// For the forecast of each bus that it can run.
     forecast: f64,
 }
 
-const BALANCED: Rates = Rates { link: 55.0, peer: 35.0, copy: 0.06, forecast: 0.03 };
-const UNBALANCED: Rates = Rates { link: 70.0, peer: 35.0, copy: 0.11, forecast: 0.05 };
+const BALANCED: Rates = Rates { link: 55.0, peer: 35.0, resting_peer: 12.0, copy: 0.06, forecast: 0.03 };
+const UNBALANCED: Rates = Rates { link: 70.0, peer: 35.0, resting_peer: 9.0, copy: 0.11, forecast: 0.05 };
 
 /// One live view, and the connection that brings a forecast.
 const OPERATOR_KB: f64 = 25.0;
@@ -72,8 +74,10 @@ pub fn bills(division: &Division) -> Vec<Bill> {
             division.runnable_on()[host].len(),
         );
         let copies = own.len() * standbys + runnable - own.len();
-        let fleet_kb =
-            rates.link * links.len() as f64 + rates.peer * peers as f64 + rates.copy * copies as f64;
+        let rests = division.groups().get(host).is_some_and(|group| group.rests());
+        let fleet_kb = rates.link * links.len() as f64
+            + if rests { rates.resting_peer } else { rates.peer } * peers as f64
+            + rates.copy * copies as f64;
         Bill {
             fleet_gb: gb_a_month(fleet_kb),
             operator_gb: gb_a_month(OPERATOR_KB + rates.forecast * runnable as f64),

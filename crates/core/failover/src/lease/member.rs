@@ -124,7 +124,7 @@ impl Member {
     }
 
     fn asks_long(&self) -> bool {
-        self.wants_long && self.group.term == Term::Long
+        self.wants_long && self.group.rests()
     }
 
     /// Whether a claim is waiting for its first lease.
