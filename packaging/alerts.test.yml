@@ -151,6 +151,25 @@ tests:
           - exp_labels: { job: feederwide, instance: b, severity: ticket }
             exp_annotations: { summary: "A device on b has been measured not to follow its setpoint." }
 
+  - name: Measurements that differ from the records
+    interval: 1m
+    input_series:
+      - { series: 'feederwide_suspect_sensors{job="feederwide", instance="a"}', values: 0 1x40 }
+      - { series: 'feederwide_record_discrepancies{job="feederwide", instance="b"}', values: 0 2x70 }
+    alert_rule_test:
+      - { eval_time: 30m, alertname: SensorSuspect, exp_alerts: [] }
+      - eval_time: 31m
+        alertname: SensorSuspect
+        exp_alerts:
+          - exp_labels: { job: feederwide, instance: a, severity: ticket }
+            exp_annotations: { summary: "A sensor on a is not believed." }
+      - { eval_time: 60m, alertname: RecordsWrong, exp_alerts: [] }
+      - eval_time: 61m
+        alertname: RecordsWrong
+        exp_alerts:
+          - exp_labels: { job: feederwide, instance: b, severity: ticket }
+            exp_annotations: { summary: "b measures a phase, a tap or a load that differs from the records." }
+
   - name: Devices that take no orders
     interval: 1m
     input_series:

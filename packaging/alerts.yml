@@ -58,6 +58,18 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A device on {{ $labels.instance }} would not keep its fallback cap." }
 
+      - alert: SensorSuspect
+        expr: feederwide_suspect_sensors > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "A sensor on {{ $labels.instance }} is not believed." }
+
+      - alert: RecordsWrong
+        expr: feederwide_record_discrepancies > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} measures a phase, a tap or a load that differs from the records." }
+
       - alert: ProvisionalForecastsInUse
         expr: sum by (job) (feederwide_provisional_buses) > 0
         for: 11m

@@ -112,3 +112,23 @@ def test_a_device_is_judged_only_by_the_powers_that_are_measured(q_share, is_lef
         q_kvar = None if q_share is None else q_share * simulation.q_kvar([1] * len(prefers))
         simulation.measure(pd.DataFrame(columns=["v_pu", "i_pu", "p_kw"]), simulation.orders["p_kw"].fillna(prefers), q_kvar)
     assert (simulation.finish().sessions["left_out"].iloc[-1] > 0) == is_left_out
+
+
+def test_measured_voltages_reach_the_controllers_and_a_wrong_one_is_named():
+    case = feederwide.generate(buses=20, depth=6, sessions=2, start_hour=12, unbalanced=True)
+    simulation, device = Simulation(case, threads=1, links="lan"), case.devices.device.min()
+    lines = pd.DataFrame({"phase": [1, 2, 3], "v_pu": 1.0, "i_pu": 0.0, "p_kw": 0.0}, [case.buses.bus.iloc[1]] * 3)
+    for second in range(500):
+        simulation.measure(lines, v_pu=[10 + second % 2 / 100] + [None] * (len(simulation.orders) - 1))
+        simulation.advance(1)
+    found = simulation.findings.set_index("fault")
+    assert found.device["absurd"] == device and found.bus["frozen"] == lines.index[0]
+    with pytest.raises(ValueError, match="phase must be 1, 2 or 3"):
+        simulation.measure(lines.assign(phase=4))
+
+
+def test_a_run_with_wrong_records_corrects_them_and_verifies(tmp_path):
+    case = feederwide.generate(buses=20, depth=6, sessions=2, start_hour=12)
+    record = case.simulate(tmp_path, links="lan", period_s=120, wrong_records=["source"], bad_sensor="stuck")
+    assert pd.read_csv(tmp_path / "corrections.csv").session.tolist().count(2) > 10
+    assert record.verify().breaches.empty

@@ -198,6 +198,9 @@ class Case:
         policy: str = "strict",
         # For its gain and when to give it, see `Options::weather` of the simulator, and journal/weather.md.
         weather: str | None = None,
+        # For what these two gain and when to give them, see `Options::wrong_records` of the simulator, and journal/correcting-the-model.md.
+        wrong_records: Sequence[str] = (),
+        bad_sensor: str | None = None,
         threads: int | None = None,
         progress: bool | None = None,
     ) -> Record:
@@ -214,10 +217,13 @@ class Case:
             failover: Whether each machine has standbys, which run its controllers while it is down.
             policy: "strict", "safe_but_unproved" or "best_effort": what to commit if not everything can be kept or proved.
             weather: "broken", "fronts", "dull" or "clear": runs the plant under such clouds, and fills `Record.comparison`.
+            wrong_records: How the true network differs from the case: any of "tap", "phase", "impedance", "source" and "load".
+            bad_sensor: One device's sensor is "lost", "late", "stuck", "scaled", "reversed", "other_phase" or "other_house".
             threads: By default, one for each core.
             progress: Whether to show a progress bar. By default, terminals and notebooks get one.
         """
         settings = in_range(links=links, layout=layout, seed=seed, period_s=period_s, faults=faults, machines=machines, failover=failover, policy=policy)
+        settings |= {"wrong_records": [wrong_records] if isinstance(wrong_records, str) else list(wrong_records), "bad_sensor": bad_sensor}
         checked, folder = self._checked(), RecordFolder(out)
         with long_work("simulating", threads, progress) as job:
             checked.simulate(folder.path, settings, weather, job)

@@ -1,5 +1,6 @@
 """A run that is stepped from Python, around a plant of your own."""
 
+import json
 from os import PathLike
 from typing import Any
 
@@ -19,7 +20,7 @@ LONGEST_STEP_S = 1.0
 class Simulation:
     """The controllers of a case in virtual time, which passes only when you call `advance`.
 
-    The case's sessions are issued at 0 s and then every `period_s`. The arguments are those of `Case.simulate`, less `weather`.
+    The case's sessions are issued at 0 s and then every `period_s`. The arguments are those of `Case.simulate`, less `weather`, `wrong_records` and `bad_sensor`.
     """
 
     def __init__(self, case: Case, out: str | PathLike[str] | None = None, *, threads: int | None = None, **settings: Any) -> None:
@@ -38,21 +39,35 @@ class Simulation:
         """The first session that has not been issued, or None if all have."""
         return self._run.position()[1]
 
+    @property
+    def findings(self) -> pd.DataFrame:
+        """What the controllers now say of the sensors and the records. docs/operate/measurements.md has the columns."""
+        rows = []
+        for bus, fields, texts in self._run.findings():
+            suspects, discrepancies = json.loads(fields)
+            rows += [{"bus": bus, "kind": "sensor", "text": text} | one for one, text in zip(suspects + discrepancies, texts, strict=True)]
+        return pd.DataFrame(rows, columns=["bus", "kind", "device", "fault", "recorded", "found", "factor", "kw", "minutes", "text"])
+
     def forecast(self, rows: pd.DataFrame) -> None:
         """Replaces the whole forecast of the next session. `rows` has the columns of `Case.forecast`, and needs no `session`."""
         with _tables.as_files({"forecast": rows.assign(session=self.next_session)}) as folder:
             self._run.read_forecast(folder / "forecast.csv")
 
-    def measure(self, lines: pd.DataFrame, p_kw: ArrayLike | None = None, q_kvar: ArrayLike | None = None) -> None:
+    def measure(self, lines: pd.DataFrame, p_kw: ArrayLike | None = None, q_kvar: ArrayLike | None = None, v_pu: ArrayLike | None = None) -> None:
         """Gives the buses their meters' readings. Call it about once a second, since each lasts only for five.
 
         `lines` is indexed by bus, and has `v_pu`, and the `i_pu` and `p_kw` of the line into it. Export is negative.
+        With a column `phase`, from 1 to 3, a bus has one row for each phase.
         `p_kw` is what each device injects, in the order of `orders`. Without it, shedding is slower to take effect.
-        `q_kvar` is the same for reactive power. A value that is NaN or not given is not measured.
+        `q_kvar` is the same for reactive power, and `v_pu` for its voltage. Voltages correct the model. A value that is NaN or not given is not measured.
         """
-        buses = zip(lines.index.tolist(), lines[["v_pu", "i_pu", "p_kw"]].to_numpy(float).tolist(), strict=True)
-        powers = (np.asarray([np.nan] * len(self.orders) if given is None else given, float).tolist() for given in (p_kw, q_kvar))
-        devices = () if p_kw is None and q_kvar is None else zip(self.orders.index.tolist(), *powers, strict=True)
+        phases = lines["phase"].tolist() if "phase" in lines else [0] * len(lines)
+        if "phase" in lines and not set(phases) <= {1, 2, 3}:
+            raise ValueError(f"a meter's phase must be 1, 2 or 3, and not {next(it for it in phases if it not in (1, 2, 3))!r}")
+        buses = zip(lines.index.tolist(), map(int, phases), lines[["v_pu", "i_pu", "p_kw"]].to_numpy(float).tolist(), strict=True)
+        columns = (np.asarray([np.nan] * len(self.orders) if given is None else given, float).tolist() for given in (p_kw, q_kvar, v_pu))
+        is_unread = p_kw is None and q_kvar is None and v_pu is None
+        devices = () if is_unread else zip(self.orders.index.tolist(), zip(*columns, strict=True), strict=True)
         self._run.measure(list(buses), list(devices))
 
     def advance(self, seconds: float) -> bool:

@@ -6,6 +6,7 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::Method;
 use feederwide_grid::Case;
 use feederwide_model::{DeviceTiming, Policy};
+use feederwide_plant::{RecordError, SensorDefect};
 use feederwide_sim::{DeviceOptions, Faults, Options};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -47,6 +48,15 @@ pub struct Scenario {
     // For its gain and when to give it, see `Options::faults` of the simulator, and journal/faults.md.
     #[arg(long, value_name = "FILE|random|sites")]
     faults: Option<PathBuf>,
+    /// Run a true network that differs from the case in these ways, and let its devices measure it: tap, phase, impedance,
+    /// source and load.
+    // For its gain and when to give it, see `Options::wrong_records` of the simulator, and journal/correcting-the-model.md.
+    #[arg(long, value_name = "KINDS", value_delimiter = ',')]
+    wrong_records: Vec<RecordError>,
+    /// Let the devices measure, and one of them wrongly: lost, late, stuck, scaled, reversed, other_phase or other_house.
+    // Likewise `Options::bad_sensor`.
+    #[arg(long, value_name = "KIND")]
+    bad_sensor: Option<SensorDefect>,
 }
 
 /// The levels of the policy, of which the strict one needs no flag.
@@ -89,6 +99,8 @@ impl Scenario {
             devices: DeviceOptions { timing, ..DeviceOptions::default() },
             faults,
             failover: self.failover,
+            wrong_records: self.wrong_records.clone(),
+            bad_sensor: self.bad_sensor,
             ..Options::default()
         };
         Ok((read(&self.case)?, options))

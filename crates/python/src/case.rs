@@ -155,6 +155,11 @@ impl CheckedCase {
         threads: Option<usize>,
     ) -> PyResult<SteppedRun> {
         let options = options(settings)?;
+        if options.sensors(&self.0).is_some() {
+            return Err(PyTypeError::new_err(
+                "a Simulation takes no wrong_records or bad_sensor, since its plant is yours",
+            ));
+        }
         py.detach(|| SteppedRun::boot(self.0.clone(), &options, &folder, threads))
     }
 
@@ -197,6 +202,15 @@ fn options(settings: &Bound<PyDict>) -> PyResult<Options> {
             "faults" => options.faults = faults(value.extract()?)?,
             "machines" => options.machines = value.extract()?,
             "failover" => options.failover = value.extract()?,
+            "wrong_records" => {
+                let kinds: Vec<String> = value.extract()?;
+                options.wrong_records =
+                    kinds.iter().map(|kind| parse("wrong_records", kind)).collect::<PyResult<_>>()?
+            }
+            "bad_sensor" => {
+                options.bad_sensor =
+                    value.extract::<Option<&str>>()?.map(|kind| parse("bad_sensor", kind)).transpose()?
+            }
             "policy" => options.policy = parse("policy", value.extract()?)?,
             other => return Err(PyTypeError::new_err(format!("unexpected keyword argument '{other}'"))),
         }

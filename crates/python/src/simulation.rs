@@ -2,7 +2,9 @@
 
 use crate::errors::{exception, warn_of};
 use feederwide_grid::Case;
-use feederwide_model::{BusId, Corner, Curve, DeviceId, KW_PER_MW, Measurement, Position, Power, Terminals};
+use feederwide_model::{
+    BusId, Corner, Curve, DeviceId, KW_PER_MW, Measurement, PhaseReading, Position, Power, Terminals,
+};
 use feederwide_plant::{Mode, Readings};
 use feederwide_sim::{Options, Simulation};
 use pyo3::exceptions::{PyKeyError, PyRuntimeError};
@@ -55,12 +57,12 @@ impl SteppedRun {
         self.with(py, |_, own| own.read_forecast(&path))
     }
 
-    /// Takes each bus's `v_pu`, `i_pu` and `p_kw`, and each device's `p_kw` and `q_kvar`.
+    /// Takes each meter's bus, its phase or 0, `v_pu`, `i_pu` and `p_kw`, and each device's `p_kw`, `q_kvar` and `v_pu`.
     fn measure(
         &self,
         py: Python,
-        buses: Vec<(u64, [f64; 3])>,
-        devices: Vec<(u64, f64, f64)>,
+        buses: Vec<(u64, usize, [f64; 3])>,
+        devices: Vec<(u64, [f64; 3])>,
     ) -> PyResult<()> {
         self.with(
             py,
@@ -78,6 +80,15 @@ impl SteppedRun {
             let order = |(device, &mode)| Order::of(case, device, mode, own.shed_mw()[device]);
             Ok(own.modes().iter().enumerate().map(order).collect())
         })
+    }
+
+    /// Each bus that has any, with its suspect sensors and its discrepancies as JSON, and all of those in words.
+    fn findings(&self, py: Python) -> PyResult<Vec<(u64, String, Vec<String>)>> {
+        let row = |status: &feederwide_controller::Status| {
+            let fields = serde_json::json!([status.suspects, status.discrepancies]).to_string();
+            Some((status.bus.0, fields, Vec::from_iter(status.findings()))).filter(|row| !row.2.is_empty())
+        };
+        self.with(py, |_, own| Ok(own.buses().iter().filter_map(row).collect()))
     }
 
     fn positions(&self, py: Python) -> PyResult<BTreeMap<u64, Position>> {
@@ -117,17 +128,31 @@ impl SteppedRun {
     }
 }
 
-fn readings(case: &Case, buses: &[(u64, [f64; 3])], devices: &[(u64, f64, f64)]) -> PyResult<Readings> {
+fn readings(
+    case: &Case,
+    buses: &[(u64, usize, [f64; 3])],
+    devices: &[(u64, [f64; 3])],
+) -> PyResult<Readings> {
     let (network, mut readings) = (case.network(), Readings::none(case));
     let unknown = |what: &str, number: u64| PyKeyError::new_err(format!("the case has no {what} {number}"));
-    for &(bus, [v_pu, i_pu, p_kw]) in buses {
+    for &(bus, phase, [v_pu, i_pu, p_kw]) in buses {
         let index = network.bus_index(BusId(bus)).ok_or_else(|| unknown("bus", bus))?;
-        readings.buses[index] = Some(Measurement::balanced(v_pu, i_pu, p_kw / KW_PER_MW));
+        let (reading, p) = (&mut readings.buses[index], p_kw / KW_PER_MW);
+        let mut phases = reading.and_then(|earlier| earlier.phases).unwrap_or_default();
+        *reading = match phase.checked_sub(1).and_then(|at| phases.get_mut(at)) {
+            Some(slot) => {
+                *slot = Some(PhaseReading { v_pu, i_pu, p });
+                Some(Measurement::of_phases(phases))
+            }
+            None => Some(Measurement::balanced(v_pu, i_pu, p)),
+        };
     }
-    for &(device, p_kw, q_kvar) in devices {
+    for &(device, [p_kw, q_kvar, v_pu]) in devices {
         let index = network.device_index(DeviceId(device)).ok_or_else(|| unknown("device", device))?;
-        readings.devices[index] =
-            Some(Terminals { power: Power { p: p_kw / KW_PER_MW, q: q_kvar / KW_PER_MW }, v_pu: None });
+        readings.devices[index] = Some(Terminals {
+            power: Power { p: p_kw / KW_PER_MW, q: q_kvar / KW_PER_MW },
+            v_pu: (!v_pu.is_nan()).then_some(v_pu),
+        });
     }
     Ok(readings)
 }

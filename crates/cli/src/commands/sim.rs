@@ -48,7 +48,7 @@ pub struct Args {
     // For its gain and when to give it, see `Options::weather` and journal/weather.md.
     #[arg(long, value_name = "SKY")]
     weather: Option<Sky>,
-    /// What the meters read: plant, which takes --weather and a case with curves; none; or erratic, drawn from the seed.
+    /// What the meters read: plant, which takes --wrong-records, --bad-sensor, or --weather and a case with curves; sensors; none; or erratic, drawn from the seed.
     #[arg(long, value_name = "SOURCE", default_value_t)]
     meters: Meters,
     /// Take a host from the last release's wire version to this build's, or back, each time that it restarts.
@@ -159,6 +159,7 @@ fn print(summary: &Summary) -> Result<()> {
         say!("\nUnder this weather:")?;
         output::print(&summary.comparison, Format::Table)?;
     }
+    summary.findings.iter().try_for_each(|(bus, finding)| say!("At bus {bus}: {finding}."))?;
     summary.breaches.iter().try_for_each(|breach| say!("BROKEN: {breach}"))?;
     let (p50_s, p99_s) = (summary.applied_within_s(50), summary.applied_within_s(99));
     let (applied, all) = (summary.applied(), summary.sessions.len());

@@ -7,6 +7,7 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_grid::Case;
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_model::Policy;
+use feederwide_plant::{RecordError, SensorDefect};
 use feederwide_sim::{
     Error, Faults, Meters, Options, as_shipped, record, seed_of_this_thread, shrink, small_failover_scenario,
     small_scenario, spread_scenario, strained, sweep, trial, with_drawn_bounds,
@@ -20,6 +21,7 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{panic, thread};
+use strum::VariantArray;
 
 #[derive(Clone, clap::Args)]
 pub struct Args {
@@ -81,6 +83,10 @@ pub struct Args {
     // Covers shedding: see `Meters::Erratic`, and journal/weather.md, "Faults".
     #[arg(long)]
     meters: bool,
+    /// Let the devices and the lines measure the plant. Most seeds draw a bad sensor, and half of them wrong records.
+    // Covers the corrections. Off so that seeds draw what they always have. See journal/correcting-the-model.md.
+    #[arg(long, conflicts_with = "meters")]
+    sensors: bool,
     /// Take a host from the last release's wire version to this build's, or back, each time that it restarts.
     // For its gain and when to give it, see `Options::upgrades` and journal/formats.md.
     #[arg(long)]
@@ -163,6 +169,9 @@ pub fn run(args: &Args) -> Result<Exit> {
         if args.meters {
             options.meters = Meters::Erratic;
         }
+        if args.sensors {
+            draw_flaws(&mut options);
+        }
         options.devices.request_time = Duration::from_millis(args.device_request_ms.into());
         if let Some(poll_s) = args.poll_s {
             options.devices.set_poll(Duration::from_secs(poll_s));
@@ -216,6 +225,7 @@ impl Args {
             args.poll_s.take_if(|_| args.untimed);
         }
         args.modems |= Pcg64Mcg::seed_from_u64(!seed.rotate_left(20)).random_bool(0.15);
+        args.meters &= !args.sensors;
         // A register refuses a client that is untimed.
         args.untimed |= is_untimed && args.poll_s.is_none();
         args
@@ -244,6 +254,16 @@ impl Args {
     }
 }
 
+fn draw_flaws(options: &mut Options) {
+    let mut random = Pcg64Mcg::seed_from_u64(options.seed.rotate_left(12));
+    let chance = if random.random_bool(0.5) { 0.6 } else { 0.0 };
+    options.meters = Meters::Sensors;
+    options.wrong_records =
+        RecordError::VARIANTS.iter().copied().filter(|_| random.random_bool(chance)).collect();
+    options.bad_sensor =
+        SensorDefect::VARIANTS.choose(&mut random).copied().filter(|_| random.random_bool(0.8));
+}
+
 fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
     let (folder, options) = (folder.join(options.seed.to_string()), shrink(case, options)?);
     case.overwrite(&folder)?;
@@ -258,6 +278,10 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
             + &device_flag(options.devices.request_time.as_millis())
             + &poll_flag(options.devices.poll.map(|poll| poll.as_secs()))
             + layout_flag(options.layout)
+            + &String::from_iter(
+                options.wrong_records.iter().map(|error| format!(" --wrong-records {error}"))
+            )
+            + &String::from_iter(options.bad_sensor.map(|defect| format!(" --bad-sensor {defect}")))
             + if options.upgrades { " --upgrades" } else { "" }
             + if options.orders { " --orders" } else { "" }
             + if options.further_orders { " --further-orders" } else { "" }
@@ -274,6 +298,7 @@ fn replay_command(args: &Args, seed: u64) -> String {
         + if args.bounds { " --bounds" } else { "" };
     let meters = if args.meters { " --meters" } else { "" };
     let meters = meters.to_owned()
+        + if args.sensors { " --sensors" } else { "" }
         + if args.modems { " --modems" } else { "" }
         + if args.upgrades { " --upgrades" } else { "" }
         + if args.orders { " --orders" } else { "" }

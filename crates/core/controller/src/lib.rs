@@ -15,12 +15,13 @@
 //! `iteration` runs the solver over the links, `voting` does the same for the agreement, `strategy` picks the remedies for a
 //! session that stays open, `pace` says how
 //! urgent each link is, and `time_scale` how fast the solver's time passes. `tree_wide` compares what all buses must
-//! have in common. `scenarios` prepares warm starts between sessions. `meter` and `overloads` act on measurements.
+//! have in common. `scenarios` prepares warm starts between sessions. `meter`, `overloads` and `corrections` act on measurements.
 
 mod action;
 mod admission;
 mod block_pace;
 mod controller;
+mod corrections;
 mod device_facts;
 mod devices;
 mod flow_status;
@@ -49,6 +50,7 @@ pub use action::{Action, Event, EventKind, Order, Ticket};
 pub use admission::{Compared, Standpoint};
 pub use block_pace::BlockPace;
 pub use controller::{Border, Config, Controller, InnerLinks};
+pub use corrections::{Discrepancy, SensorFault, Suspect};
 pub use device_facts::{DeviceFacts, Lingering};
 pub use devices::{DeviceCondition, LeftOut};
 pub use feederwide_agreement::VoteId;

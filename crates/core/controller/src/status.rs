@@ -1,10 +1,10 @@
 //! What an operator can see of one controller.
 
-use crate::{MeterState, Phase};
+use crate::{Discrepancy, MeterState, Phase, Suspect};
 use feederwide_link::LinkStatus;
 use feederwide_model::{
-    BusId, DeviceId, Edition, Fingerprint, KW_PER_MW, Limit, Measurement, Position, Session, SessionId,
-    Setpoint, Site,
+    BusId, Correction, DeviceId, Edition, Fingerprint, KW_PER_MW, Limit, Measurement, Position, Session,
+    SessionId, Setpoint, Site,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -85,6 +85,12 @@ pub struct Status {
     /// The last reading, while the meter is believed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub measured: Option<Measured>,
+    /// Its sensors that were not believed in the last round of corrections.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspects: Vec<Suspect>,
+    /// What the measurements say is wrong with its records, or with a child's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub discrepancies: Vec<Discrepancy>,
     /// Its links, by port.
     #[serde(default)]
     pub links: Vec<LinkStatus>,
@@ -99,6 +105,14 @@ impl Status {
     /// Its part in the newest commit that it knows of. Other buses may apply that already, so its marks count.
     pub fn newest_part(&self) -> Option<&Applied> {
         self.committed().or(self.awaiting.as_ref())
+    }
+
+    /// Its suspect sensors and its discrepancies, in words.
+    pub fn findings(&self) -> impl Iterator<Item = String> {
+        self.suspects
+            .iter()
+            .map(Suspect::to_string)
+            .chain(self.discrepancies.iter().map(Discrepancy::to_string))
     }
 
     /// Of a bus whose controller is not known to run anywhere, when `session` is due to be reported.
@@ -141,6 +155,8 @@ impl Status {
             preferred_mw: Vec::new(),
             meter: None,
             measured: None,
+            suspects: Vec::new(),
+            discrepancies: Vec::new(),
             links: site.neighbours.iter().map(down).collect(),
         }
     }
@@ -210,6 +226,9 @@ pub struct Applied {
     pub is_unproved: bool,
     /// If so, how far from the optimum their cost can be, as a share of the cost scale. There may be no bound at all.
     pub gap_share: Option<f64>,
+    /// How measurements have corrected the model that they were proved for.
+    #[serde(default, skip_serializing_if = "Correction::is_none")]
+    pub correction: Correction,
     /// The bus's limits that they are declared to exceed, with best effort.
     #[serde(default)]
     pub exceeded: Vec<Exceeded>,

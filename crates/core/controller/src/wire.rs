@@ -8,6 +8,7 @@
 
 pub(crate) mod version_6;
 
+use crate::corrections;
 use crate::devices::Driving;
 use crate::iterate_message::Head;
 use crate::overloads;
@@ -274,6 +275,19 @@ layout! {
     };
 
     struct overloads::Message { per_mille, age_ms, is_import };
+}
+
+// The lane of the corrections.
+layout! {
+    for Lanes;
+
+    struct corrections::Message { has_sensors, round, stage };
+
+    enum corrections::Stage { 0 Idle, 1 Model(phases), 2 Deviations(phases, unexplained) };
+
+    struct corrections::Modelled { re, im, doubt, of_loads };
+
+    struct corrections::Deviation { steps, distance_pu };
 }
 
 #[cfg(test)]

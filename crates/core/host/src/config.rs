@@ -72,6 +72,8 @@ pub struct BusConfig {
     pub serials: BTreeMap<DeviceId, String>,
     /// What it solves before its first forecast. A running controller keeps those that it has begun with.
     pub planning: Option<Arc<PlanningRows>>,
+    /// The case's voltage over the real one, which devices measure, if that is known.
+    pub referral: Option<f64>,
 }
 
 impl BusConfig {

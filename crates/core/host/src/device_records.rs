@@ -229,6 +229,7 @@ mod tests {
         (record.cap_mw, record.cap_age_s, record.limits) = (Some(0.008), 120, Some(limits));
         let sealed = Records::of_bus(bus).seal(Slot::Devices, &DeviceRecords::from([(id, record)]));
         let mut config = BusConfig {
+            referral: None,
             site: Site { devices: vec![Device::new(id, DeviceKind::Battery, 0.04)], ..Site::new(bus) },
             revision: 0,
             keys: Vec::new(),

@@ -262,6 +262,18 @@ impl<T: Tap> Host<T> {
             return;
         };
         if self.buses[place].supervising.as_ref().is_some_and(|own| own.epoch == asker.epoch) {
+            let Bus { running, config, .. } = &mut self.buses[place];
+            if let (Ok(reading), Some(running)) = (&answer, running)
+                && let Some(mut terminals) = reading.terminals
+            {
+                terminals.v_pu = terminals.v_pu.zip(config.referral).map(|(v_pu, referral)| v_pu * referral);
+                if reading.lacks_q_meter {
+                    terminals.power.q = f64::NAN;
+                }
+                if running.controller.on_terminals(self.last_step.instant, asker.position, terminals) {
+                    self.schedule.mark(Task::Controller(place));
+                }
+            }
             self.tell_supervisor(place, |supervisor| supervisor.on_answer(asker.position, answer));
         }
     }

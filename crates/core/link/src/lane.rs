@@ -5,7 +5,10 @@ use feederwide_model::Instant;
 use std::time::Duration;
 
 /// How many lanes a link has.
-pub const LANES: usize = 5;
+pub const LANES: usize = 6;
+
+/// The wire version that brought each. A neighbour without that could not read a datagram with the lane's value, and gets none.
+pub(crate) const LANES_SINCE: [u8; LANES] = [6, 6, 6, 6, 6, 7];
 
 /// A lane's index, below [`LANES`]. When several have something to send, the one whose latency budget ends first goes first.
 pub type Lane = usize;
@@ -48,6 +51,11 @@ impl Outbox {
             self.tries = 0;
             self.awaited.get_or_insert((self.version, now));
         }
+    }
+
+    /// Keeps the value from the neighbour's present incarnation.
+    pub fn withhold(&mut self) {
+        (self.due, self.awaited) = (None, None);
     }
 
     /// When its latency budget runs out, if it is waiting to be sent.

@@ -2,7 +2,7 @@
 
 use crate::handshake::{FIRST_RETRY, Handshake, Identity};
 use crate::keys::LinkKeys;
-use crate::lane::{LANES, Lane, Outbox};
+use crate::lane::{LANES, LANES_SINCE, Lane, Outbox};
 use crate::origin::Origin;
 use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::Pairing;
@@ -283,6 +283,9 @@ impl Remote {
     }
 
     fn schedule(&mut self) {
+        let version = self.wire_version().unwrap_or(u8::MAX);
+        let unknown = self.outboxes.iter_mut().zip(LANES_SINCE).filter(|&(_, since)| version < since);
+        unknown.for_each(|(outbox, _)| outbox.withhold());
         let data_due = self.pairing.as_ref().filter(|_| self.handshake.is_mutual()).map(|pairing| {
             let values_due = self.outboxes.iter().filter_map(|outbox| outbox.due);
             values_due.chain(prod_due(pairing)).fold(pairing.bare_due, Instant::min)

@@ -20,7 +20,7 @@ const HELLO: u8 = FRAMING << 4;
 const DATA: u8 = HELLO + 1;
 
 /// The flags of a data datagram. The first say which lanes are acknowledged.
-const ACKNOWLEDGES: [u16; LANES] = [1 << 0, 1 << 1, 1 << 2, 1 << 6, 1 << 7];
+const ACKNOWLEDGES: [u16; LANES] = [1 << 0, 1 << 1, 1 << 2, 1 << 6, 1 << 7, 1 << 8];
 const URGENT: u16 = 1 << 3;
 const HAS_REPORT: u16 = 1 << 4;
 const HAS_VALUE: u16 = 1 << 5;
@@ -171,7 +171,11 @@ impl<'a> Data<'a> {
     /// Roughly what a datagram weighs beyond its value, for choosing its number of copies.
     pub const TYPICAL_OVERHEAD_BYTES: usize = 22 + TAG_BYTES;
 
-    pub fn seal(&self, address: Address, key: Key) -> Vec<u8> {
+    /// The longest values leave no room to acknowledge the last lane. Its value then comes again.
+    pub fn seal(mut self, address: Address, key: Key) -> Vec<u8> {
+        let lacks_room =
+            self.value.is_some_and(|value| value.bytes.len() + size_of::<Version>() > MAX_VALUE_BYTES);
+        self.acks[LANES - 1].take_if(|_| lacks_room);
         let mut out = Vec::with_capacity(64 + self.value.map_or(0, |value| value.bytes.len()));
         put(&mut out, &(DATA, address, self.sequence));
         let header_bytes = out.len();

@@ -1,6 +1,6 @@
 //! What meters read.
 
-use crate::{Instant, MOST_PHASES, Power};
+use crate::{Device, DeviceKind, Instant, MOST_PHASES, Power};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -41,6 +41,17 @@ impl Measurement {
         Self { v_pu, i_pu, p, phases: None }
     }
 
+    /// Of a line with these phases, at least one.
+    pub fn of_phases(phases: [Option<PhaseReading>; MOST_PHASES]) -> Self {
+        let each = || phases.iter().flatten();
+        Self {
+            v_pu: each().map(|phase| phase.v_pu).sum::<f64>() / each().count() as f64,
+            i_pu: each().map(|phase| phase.i_pu).fold(0.0, f64::max),
+            p: each().map(|phase| phase.p).sum(),
+            phases: Some(phases),
+        }
+    }
+
     /// Its phases, or else the whole as one.
     pub fn each_phase(self) -> impl Iterator<Item = PhaseReading> {
         let Self { v_pu, i_pu, p, phases } = self;
@@ -55,6 +66,15 @@ pub struct Terminals {
     pub power: Power,
     /// The voltage magnitude, if it tells its nominal voltage too.
     pub v_pu: Option<f64>,
+}
+
+impl Terminals {
+    /// Whether its powers are such as `device` could not have, however it misbehaved: twice its rating, or a solar inverter that draws a tenth of that.
+    pub fn is_absurd(&self, device: &Device) -> bool {
+        let (Power { p, q }, rating) = (self.power, device.s_max_mva);
+        p.abs().max(q.abs()) > 2.0 * rating
+            || (device.kind == DeviceKind::Solar && p < -2.0 * ACCURACY_SHARE * rating)
+    }
 }
 
 /// How the worst line between a bus and its source is loaded, of those whose power flows one way.

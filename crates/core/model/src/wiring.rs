@@ -56,6 +56,9 @@ pub struct Wiring {
     /// Where else those may stand whose positions are not known. Only a session has any.
     #[serde(skip)]
     pub position_ranges: Vec<PositionRange>,
+    /// As in the session's [`Correction`](crate::Correction). No case has any.
+    #[serde(skip)]
+    pub voltage_shares: [f64; crate::MOST_PHASES],
 }
 
 /// A line, regulator or transformer with coupled phases: an ideal ratio, and then an impedance.
@@ -124,7 +127,7 @@ pub struct Leg {
     /// The place of the second, unless it is the ground.
     pub to: Option<usize>,
     /// What the bus's voltage limits are multiplied by here: 1 to ground, √3 between phases, and 2 across a
-    /// 120/240 V service. The high leg of a four-wire delta has √3 to ground, and 2 to the other phases.
+    /// 120/240 V service. The high leg of a four-wire delta has √3 to ground, and 2 to the other phases. A [correction](crate::Correction) scales it.
     pub nominal: f64,
 }
 
@@ -245,7 +248,8 @@ impl Wiring {
             Some(to) if are_opposed(to) || is_high(from) || is_high(to) => 2.0,
             _ => 3f64.sqrt(),
         };
-        Leg { from, to, nominal }
+        let share = self.voltage_shares[from].midpoint(self.voltage_shares[to.unwrap_or(from)]);
+        Leg { from, to, nominal: nominal / (1.0 + share) }
     }
 
     /// The legs that share the power of `device`.

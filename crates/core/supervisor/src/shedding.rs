@@ -15,6 +15,7 @@
 //!
 //! No voltage counts that the proved point may have, so that point stays an equilibrium. Sun beyond that point is shed
 //! outright. Any more is shed along a droop, so that neighbours share it, and so that a meter's error costs little.
+//! A margin allows for that error already, and then the droop is steeper.
 
 use feederwide_model::{
     Capability, ControlMode, Device, DeviceKind, Instant, Leeway, Levels, METER_INTERVAL, Overload, Setpoint,
@@ -31,6 +32,9 @@ const OVERLOAD_PU: f64 = 0.05;
 
 /// The droop: a voltage that stays this far off takes a whole rating from the proved point.
 const DROOP_PU: f64 = 0.02;
+
+/// It sheds from at most this far inside its bound. With all that room, the droop ends at the bound.
+const ROOM_PU: f64 = tolerance::CURVE_PU + tolerance::VOLTAGE_PU;
 
 /// A device is read at every step while its voltage is this near to where it sheds.
 const WATCH_PU: f64 = 0.005;
@@ -107,7 +111,8 @@ impl Shedding {
             news.share
                 * FASTEST_RATE.min(DELAY_GAIN / (now - news.measured_at + METER_INTERVAL).as_secs_f64())
         });
-        let droop_pu = DROOP_PU * (self.sign() * (binding_mw - told.p)).max(0.0) / rating_mw;
+        let span_pu = DROOP_PU - (DROOP_PU - ROOM_PU) * self.room_pu(told) / ROOM_PU;
+        let droop_pu = span_pu * (self.sign() * (binding_mw - told.p)).max(0.0) / rating_mw;
         let for_voltage = excess_pu.map(|excess_pu| FASTEST_RATE * (excess_pu - droop_pu) / OVERLOAD_PU);
         let speed = for_voltage.into_iter().fold(for_lines, f64::max);
 
@@ -142,15 +147,20 @@ impl Shedding {
         if self.is_load { 1.0 } else { -1.0 }
     }
 
-    /// How far its voltage is beyond where it sheds. That is the proved bound, or up to a dead band inside the limit if its
-    /// curve shows the proved point to be farther in.
+    /// How far its voltage is beyond where it sheds.
     fn excess_pu(&self, told: Setpoint, at: Terminals) -> Option<f64> {
-        let (side, outward) = (usize::from(!self.is_load), -self.sign());
-        let bound_pu = self.leeway?.proved_pu[side];
-        let room_pu =
-            if told.slope > 0.0 { outward * (bound_pu - told.curve().0[1 + side].v_pu) } else { 0.0 };
+        let bound_pu = self.leeway?.proved_pu[usize::from(!self.is_load)];
         let v_pu = at.v_pu.filter(|v_pu| (v_pu - bound_pu).abs() < PLAUSIBLE_PU)?;
-        Some(outward * (v_pu - bound_pu) + room_pu.clamp(0.0, tolerance::CURVE_PU + tolerance::VOLTAGE_PU))
+        Some(self.sign() * (bound_pu - v_pu) + self.room_pu(told))
+    }
+
+    /// How far inside the proved bound that is: up to a dead band, if its curve shows the proved point to be farther in.
+    fn room_pu(&self, told: Setpoint) -> f64 {
+        let (side, Some(leeway)) = (usize::from(!self.is_load), self.leeway.filter(|_| told.slope > 0.0))
+        else {
+            return 0.0;
+        };
+        (self.sign() * (told.curve().0[1 + side].v_pu - leeway.proved_pu[side])).clamp(0.0, ROOM_PU)
     }
 
     fn fresh(&self, now: Instant) -> Option<Overload> {

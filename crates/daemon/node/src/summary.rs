@@ -306,7 +306,7 @@ fn of_device(status: &BusStatus, device: DeviceId) -> [Option<String>; 7] {
     ]
 }
 
-fn of_bus(status: &BusStatus) -> [Option<String>; 6] {
+fn of_bus(status: &BusStatus) -> [Option<String>; 7] {
     let provisional =
         status.committed().filter(|applied| applied.is_provisional).map(|applied| applied.session);
     let provisional = status.is_provisional.then_some(status.session).or(provisional);
@@ -319,6 +319,7 @@ fn of_bus(status: &BusStatus) -> [Option<String>; 6] {
         status.exceeded(),
         (status.meter.filter(|&state| state != MeterState::Working))
             .map(|state| format!("its meter is {}, and is ignored", <&str>::from(state))),
+        status.findings().reduce(|some, more| format!("{some}; {more}")),
         status.beyond_limit.as_ref().map(|what| format!("a limit is broken: {what}")),
         status.proof_void.as_ref().map(|why| format!("the proof is void: {why}")),
         provisional

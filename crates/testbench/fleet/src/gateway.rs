@@ -5,7 +5,7 @@
 use crate::feed::instant;
 use crate::outages::{Loss, Outage};
 use anyhow::{Context, Result};
-use feederwide_model::{BusId, DeviceId, HostId, Instant};
+use feederwide_model::{BusId, DeviceId, HostId, Instant, Terminals};
 use feederwide_node::listen;
 use feederwide_plant::Registers;
 use feederwide_supervisor::Answer;
@@ -120,6 +120,11 @@ impl Gateway {
     /// A fault that keeps a device out of reach begins or ends.
     pub fn cut_off(&self, bus: BusId, device: DeviceId, begins: bool) {
         self.state().unit(bus, device).cut_off(begins);
+    }
+
+    /// A device measures this from now on.
+    pub fn show(&self, bus: BusId, device: DeviceId, terminals: Option<Terminals>) {
+        self.state().unit(bus, device).terminals = terminals;
     }
 
     /// From now on this `host` reaches only the devices of these `buses`, and no other does. Without any, that ends.

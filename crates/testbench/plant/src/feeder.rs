@@ -148,8 +148,7 @@ impl Feeder {
         self.ledger.note(time_s, problem, &outputs, state.as_ref());
         for (unit, (bus, device, _)) in self.units.iter_mut().zip(problem.devices()) {
             unit.v_pu = match &state {
-                Some(state) if device.has_curve() => problem.terminal_voltage(state, bus, device),
-                Some(state) => state.v[bus].sqrt(),
+                Some(state) => problem.terminal_voltage(state, bus, device),
                 // Going on with the last voltage would have it absorb for ever, against a high voltage that is long gone.
                 None => unit.mode.neutral_pu(),
             };

@@ -8,7 +8,9 @@
 //!
 //! The batteries' charge goes back to the controllers through a [`Meter`], which follows it for one bus during a run.
 //! A device can be given a dead time and a [`Defect`], and [`Sensors`] add lag and noise to what it measures.
+//! A plant of the [`true_case`] differs from the records that the controllers have.
 
+mod bad_sensor;
 mod bill;
 mod course;
 mod defect;
@@ -22,8 +24,10 @@ mod replay;
 mod sensors;
 mod store;
 mod supply;
+mod truth;
 mod weather;
 
+pub use bad_sensor::SensorDefect;
 pub use bill::Bill;
 pub use course::Course;
 pub use defect::Defect;
@@ -35,13 +39,14 @@ pub use replay::replay;
 pub use sensors::Sensors;
 pub use store::BatteryTotal;
 pub use supply::PowerCut;
+pub use truth::{RecordError, true_case};
 pub use weather::{Score, Sky, Weather, write_scores};
 
 use device::Unit;
 use feeder::Feeder;
 use feederwide_grid::planning::SunReading;
 use feederwide_grid::{Case, Conditions, PowerFlow, Problem};
-use feederwide_model::{DeviceId, Measurement, Position, Power, Session, Terminals};
+use feederwide_model::{DeviceId, Measurement, PhaseReading, Position, Power, Session, Terminals};
 use local::Baseline;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -84,6 +89,12 @@ pub struct Readings {
 }
 
 impl Readings {
+    /// What the device with this index shows. Behind a tap that `case` has referred away, its voltage is not the case's.
+    pub fn shown(&self, case: &Case, device: usize) -> Option<Terminals> {
+        let referral = case.referral(case.sites()[case.network().devices()[device].0].bus).unwrap_or(1.0);
+        self.devices[device].map(|own| Terminals { v_pu: own.v_pu.map(|v_pu| v_pu / referral), ..own })
+    }
+
     /// With no meter giving a reading.
     pub fn none(case: &Case) -> Self {
         Self { buses: vec![None; case.sites().len()], devices: vec![None; case.network().devices().len()] }
@@ -193,15 +204,36 @@ impl<'a> Plant<'a> {
         (&mut self.feeders[index], device - tree.devices.start, Problem::new(network, tree, &self.conditions))
     }
 
+    /// Its [`readings`](Self::readings), once it has come to this time.
+    pub fn readings_at(&mut self, time_s: f64) -> Readings {
+        self.follow_supply(time_s);
+        self.each_feeder().for_each(|(feeder, problem)| feeder.run_until(time_s, &problem));
+        self.readings()
+    }
+
     /// What exact meters would read, on every rated line and at every device.
     pub fn readings(&self) -> Readings {
         let mut readings = Readings::none(self.case);
         for (tree, feeder) in self.case.network().trees().iter().zip(&self.feeders) {
-            let Some(PowerFlow { flow, l, v, .. }) = &feeder.state else { continue };
+            let Some(PowerFlow { flow, l, v, phases, .. }) = &feeder.state else { continue };
             for (at, bus) in tree.buses.clone().enumerate() {
                 let rating = self.case.sites()[bus].line.and_then(|line| line.i_max_pu);
                 readings.buses[bus] =
-                    rating.map(|_| Measurement::balanced(v[at].sqrt(), l[at].sqrt(), flow[at].p));
+                    rating.map(|_| match (phases.get(at), &self.case.sites()[bus].wiring) {
+                        (Some(state), Some(wiring)) => Measurement::of_phases(std::array::from_fn(|nth| {
+                            let digits = wiring.phases.digits();
+                            let place = digits
+                                .iter()
+                                .position(|own| digits.iter().filter(|&other| other < own).count() == nth)?;
+                            let (voltage, current) = (state.voltage[place], state.current[place]);
+                            Some(PhaseReading {
+                                v_pu: state.limited[place],
+                                i_pu: current.norm(),
+                                p: (voltage * current.conj()).re,
+                            })
+                        })),
+                        _ => Measurement::balanced(v[at].sqrt(), l[at].sqrt(), flow[at].p),
+                    });
             }
             for (device, unit) in tree.devices.clone().zip(&feeder.units) {
                 readings.devices[device] = Some(Terminals { power: unit.output, v_pu: Some(unit.v_pu) });

@@ -1,6 +1,7 @@
-//! Devices' own meters, which lag and err as real ones do.
+//! Devices' own meters, which lag and err as real ones do. A line's meter only has noise on its voltage.
 
-use crate::Readings;
+use crate::bad_sensor::BadSensor;
+use crate::{Readings, SensorDefect};
 use feederwide_grid::Case;
 use feederwide_grid::generate::Sampler;
 use feederwide_model::{Power, Terminals};
@@ -22,6 +23,9 @@ pub struct Sensors {
     /// By device index.
     sensors: Vec<Sensor>,
     as_of_s: f64,
+    bad: Option<BadSensor>,
+    /// Its own, so that the devices' errors do not depend on which lines have meters.
+    meter_noise: Sampler,
 }
 
 struct Sensor {
@@ -43,7 +47,23 @@ impl Sensors {
             offset_pu: sampler.between(-OFFSET_PU, OFFSET_PU),
             shown: Power::default(),
         });
-        Self { sensors: sensors.collect(), sampler, as_of_s: 0.0 }
+        Self {
+            sensors: sensors.collect(),
+            sampler,
+            as_of_s: 0.0,
+            bad: None,
+            meter_noise: Sampler::new(seed, 35),
+        }
+    }
+
+    /// The same, of which one that the seed draws has any `defect`.
+    pub fn with_defect(self, case: &Case, defect: Option<SensorDefect>, seed: u64) -> Self {
+        Self { bad: defect.and_then(|defect| BadSensor::new(case, defect, seed)), ..self }
+    }
+
+    /// The index of that one's device.
+    pub fn bad_device(&self) -> Option<usize> {
+        self.bad.as_ref().map(|bad| bad.device)
     }
 
     /// What they show at this time, of what exact meters would read. Call it about once a second.
@@ -58,6 +78,12 @@ impl Sensors {
             }
             *v_pu = v_pu.map(|v_pu| v_pu + sensor.offset_pu + NOISE_PU * self.sampler.normal());
         }
+        for meter in exact.buses.iter_mut().flatten() {
+            let noise_pu = NOISE_PU * self.meter_noise.normal();
+            meter.v_pu += noise_pu;
+            meter.phases.iter_mut().flatten().flatten().for_each(|phase| phase.v_pu += noise_pu);
+        }
+        self.bad.iter_mut().for_each(|bad| bad.distort(&mut exact));
         exact
     }
 }

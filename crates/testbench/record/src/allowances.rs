@@ -86,6 +86,9 @@ pub struct FalseReading {
     pub at_s: f64,
     /// What it showed.
     pub mw: f64,
+    /// The reactive power beside that.
+    #[serde(default)]
+    pub mvar: f64,
 }
 
 /// What holds in one tree, and excuses nothing in another.

@@ -3,12 +3,14 @@
 use crate::allowances::ALLOWANCES;
 use crate::timing::USAGE;
 use crate::{
-    AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, PositionRow, Record,
-    RecordedRange, Row, SetpointRow, Sink, VotesRow,
+    AssumedRow, ChargeRow, CorrectionRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, PositionRow,
+    Record, RecordedRange, Row, SetpointRow, Sink, VotesRow,
 };
 use feederwide_grid::table::{Cell, InputError, Table};
 use feederwide_grid::{Case, Network};
-use feederwide_model::{BusId, DeviceId, HostId, KW_PER_MW, Offer, Power, Session, Setpoint, Violation};
+use feederwide_model::{
+    BusId, Correction, DeviceId, HostId, KW_PER_MW, Offer, Power, Session, Setpoint, Violation,
+};
 use std::borrow::Cow;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::fmt;
@@ -68,6 +70,10 @@ const ASSUMED: Format<12> = (
 );
 const EXPOSED: Format<4> = ("exposed.csv", EXCEEDED.1);
 const EXCEEDED: Format<4> = ("exceeded.csv", ["session", "bus", "limit", "excess"]);
+const CORRECTIONS: Format<8> = (
+    "corrections.csv",
+    ["session", "bus", "v_share_1", "v_share_2", "v_share_3", "v_min_inset_pu", "v_max_inset_pu", "i_share"],
+);
 const CHARGES: Format<5> = ("charges.csv", ["session", "device", "soc", "cost_p", "cost_pp"]);
 const POSITIONS: Format<6> =
     ("positions.csv", ["time_s", "session", "device", "position", "lowest", "highest"]);
@@ -91,7 +97,17 @@ impl Files {
     /// Starts a record of `network` in a folder, which is made if need be. An earlier record there is replaced.
     pub fn create(folder: &Path, network: &Network) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        let tables = [ASSUMED.0, CHARGES.0, EXCEEDED.0, EXPOSED.0, MACHINES.0, POSITIONS.0, USAGE.0, VOTES.0];
+        let tables = [
+            ASSUMED.0,
+            CHARGES.0,
+            CORRECTIONS.0,
+            EXCEEDED.0,
+            EXPOSED.0,
+            MACHINES.0,
+            POSITIONS.0,
+            USAGE.0,
+            VOTES.0,
+        ];
         let optional = tables
             .into_iter()
             .chain([ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED, SUMMARY])
@@ -162,6 +178,14 @@ impl Sink for Files {
             | Row::Exposed(ExceededRow { session, violation }) => {
                 let file = self.optional(if matches!(row, Row::Exposed(_)) { EXPOSED } else { EXCEEDED })?;
                 writeln!(file, "{session},{},{},{}", violation.bus, violation.limit, violation.excess())
+            }
+            Row::Correction(CorrectionRow { session, bus, correction }) => {
+                let Correction { voltage_shares: [a, b, c], insets_pu: [low, high], current_share } =
+                    correction;
+                writeln!(
+                    self.optional(CORRECTIONS)?,
+                    "{session},{bus},{a},{b},{c},{low},{high},{current_share}"
+                )
             }
             Row::Charge(ChargeRow { session, device, soc, offer }) => {
                 let [soc, cost_p, cost_pp] = [soc, offer.cost_p, offer.cost_pp].map(OrEmpty);
@@ -344,6 +368,7 @@ pub(crate) fn read_rows(
     }
     read_optional(folder, EXCEEDED, |cells| take(EXCEEDED.0, cells[0], Row::Exceeded(exceeded(cells)?)))?;
     read_optional(folder, EXPOSED, |cells| take(EXPOSED.0, cells[0], Row::Exposed(exceeded(cells)?)))?;
+    read_optional(folder, CORRECTIONS, |cells| take(CORRECTIONS.0, cells[0], correction(cells)?))?;
     read_optional(folder, VOTES, |cells| take(VOTES.0, cells[0], votes(cells)?))?;
     if folder.join(POSITIONS.0).exists() {
         let mut rows = Table::open_with_optional(&folder.join(POSITIONS.0), POSITIONS.1, &POSITIONS.1[4..])?;
@@ -413,6 +438,19 @@ fn exceeded([session, bus, limit, excess]: [Cell; 4]) -> Result<ExceededRow, Inp
         limit.text()?.parse().map_err(|_| limit.error("but must be the name of a limit, such as v_max"))?;
     let violation = Violation::new(BusId(bus.integer()?), limit, excess.non_negative()?);
     Ok(ExceededRow { session: Session(session.integer()?), violation })
+}
+
+fn correction([session, bus, a, b, c, low, high, current]: [Cell; 8]) -> Result<Row, InputError> {
+    let correction = Correction {
+        voltage_shares: [a.number()?, b.number()?, c.number()?],
+        insets_pu: [low.number()?, high.number()?],
+        current_share: current.number()?,
+    };
+    Ok(Row::Correction(CorrectionRow {
+        session: Session(session.integer()?),
+        bus: BusId(bus.integer()?),
+        correction,
+    }))
 }
 
 fn votes([source, session, all, most]: [Cell; 4]) -> Result<Row, InputError> {

@@ -33,8 +33,8 @@ pub use order::OrderedCap;
 pub use physics::{Period, PhysicsFiles};
 pub use recorder::Recorder;
 pub use rows::{
-    AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Record,
-    RecordedRange, Row, SetpointRow, Sink, VotesRow,
+    AssumedRow, ChargeRow, CorrectionRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind,
+    PositionRow, Record, RecordedRange, Row, SetpointRow, Sink, VotesRow,
 };
 pub use served::{Risk, Served, ServedCounter, ServedRow, served_in};
 pub use verify::{

@@ -3,7 +3,7 @@
 //! A slow session has a hundred for each bus, so they share their allocations.
 
 use feederwide_controller::{Event, LeftOut};
-use feederwide_model::{Port, Position, PositionRange, Setpoint, Violation};
+use feederwide_model::{Correction, Port, Position, PositionRange, Setpoint, Violation};
 
 #[derive(Default)]
 pub(crate) struct OpenVotes {
@@ -12,6 +12,8 @@ pub(crate) struct OpenVotes {
     merged: Vec<(Port, u64)>,
     /// By number. Only the centre's votes have one.
     gap_shares: Vec<(u64, f64)>,
+    /// By the place of the first vote that has each. It seldom changes.
+    corrections: Vec<(usize, Correction)>,
     exceeded: Vec<Violation>,
     positions: Vec<Position>,
     left_out: Vec<LeftOut>,
@@ -35,6 +37,7 @@ pub(crate) struct Vote<'a> {
     pub is_unproved: bool,
     pub setpoints: &'a [Option<Setpoint>],
     pub is_provisional: bool,
+    pub correction: Correction,
     pub merged: &'a [(Port, u64)],
     pub exceeded: &'a [Violation],
     pub positions: &'a [Position],
@@ -55,6 +58,10 @@ impl OpenVotes {
         self.exposed.extend(&event.exposed);
         self.position_ranges.extend(&event.position_ranges);
         self.gap_shares.extend(event.gap_share.map(|share| (number, share)));
+        let correction = event.correction.as_deref().copied().unwrap_or_default();
+        if correction != self.correction_at(self.heads.len()) {
+            self.corrections.push((self.heads.len(), correction));
+        }
         let lengths = [
             self.setpoints.len(),
             self.merged.len(),
@@ -76,6 +83,10 @@ impl OpenVotes {
         places.map(|place| self.at(place)).min_by_key(|vote| std::cmp::Reverse(vote.merged.len()))
     }
 
+    fn correction_at(&self, place: usize) -> Correction {
+        self.corrections.iter().rfind(|&&(first, _)| first <= place).map(|&(_, own)| own).unwrap_or_default()
+    }
+
     fn at(&self, place: usize) -> Vote<'_> {
         let head = &self.heads[place];
         let starts = self.heads[..place].last().map_or([0; 7], |before| before.ends);
@@ -86,6 +97,7 @@ impl OpenVotes {
             setpoints: &self.setpoints[part(0)],
             is_provisional: head.is_provisional,
             is_unproved: head.is_unproved,
+            correction: self.correction_at(place),
             merged: &self.merged[part(1)],
             exceeded: &self.exceeded[part(2)],
             positions: &self.positions[part(3)],

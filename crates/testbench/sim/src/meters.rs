@@ -2,7 +2,7 @@
 
 use crate::Options;
 use feederwide_grid::Case;
-use feederwide_model::{Measurement, Power, Terminals};
+use feederwide_model::{DeviceId, Measurement, Power, Terminals};
 use feederwide_plant::Readings;
 use feederwide_record::FalseReading;
 use rand::{Rng, SeedableRng};
@@ -12,9 +12,14 @@ use rand_pcg::Pcg64Mcg;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::EnumString, strum::Display)]
 #[strum(serialize_all = "snake_case")]
 pub enum Meters {
-    /// From the plant, if there is weather and the case has curves. Otherwise there are none.
+    /// As `Sensors`, if the records are wrong or a sensor is bad. Otherwise exactly from the plant, if there is weather and the case has
+    /// curves. Otherwise there are none.
     #[default]
     Plant,
+    /// From the plant, at every device and rated line, with the lag and the errors of real ones.
+    // Gains a test that right sensors leave right records alone. Off since it steps the run second by second. See
+    // journal/correcting-the-model.md.
+    Sensors,
     /// There are none.
     None,
     /// They are drawn from the seed, whatever the devices do: overloads, and meters that die, freeze or go mad.
@@ -39,6 +44,21 @@ enum Behaviour {
     Absurd,
     /// It reads about this share of its line's rating: as export, or at every fourth bus as import.
     Loaded(f64),
+}
+
+/// Keeps it if it is beyond all the device's earlier ones.
+pub(crate) fn note_false_reading(
+    extremes: &mut Vec<FalseReading>,
+    device: DeviceId,
+    at_s: f64,
+    Power { p, q }: Power,
+) {
+    let is_beyond = |own: f64, of: fn(&FalseReading) -> f64| {
+        extremes.iter().all(|it| of(it) < own) || extremes.iter().all(|it| of(it) > own)
+    };
+    if p.is_finite() && (is_beyond(p, |it| it.mw) || is_beyond(q, |it| it.mvar)) {
+        extremes.push(FalseReading { device, at_s, mw: p, mvar: q });
+    }
 }
 
 /// Has random numbers of its own, so that a seed draws the same faults with it and without.
@@ -91,9 +111,7 @@ impl<'a> Erratic<'a> {
             let p = [device.s_max_mva * random.random_range(-0.1..1.1), f64::NAN][random.random_range(0..2)];
             let has_turn = u64::from(*count / LYING_READINGS) % TURNS == device.id.0 % TURNS;
             let p = if has_turn { p } else { f64::NAN };
-            if p.is_finite() && (extremes.iter().all(|it| it.mw < p) || extremes.iter().all(|it| it.mw > p)) {
-                extremes.push(FalseReading { device: device.id, at_s, mw: p });
-            }
+            note_false_reading(extremes, device.id, at_s, Power { p, q: 0.0 });
             *terminals = Some(Terminals { power: Power { p, q: 0.0 }, v_pu: None });
         }
         readings

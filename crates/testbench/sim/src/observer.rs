@@ -156,7 +156,13 @@ impl<'a, S: Sink> Observer<'a, S> {
             takeovers: self.takeovers.takeovers,
             stopped_clocks: self.stopped_clocks,
             clock_leaps: self.clock_leaps,
-            false_readings: run.erratic.iter().flat_map(|erratic| erratic.extremes.concat()).collect(),
+            misjudged: run.misjudged,
+            false_readings: run
+                .erratic
+                .iter()
+                .flat_map(|erratic| erratic.extremes.concat())
+                .chain(run.false_readings.concat())
+                .collect(),
             orders: self
                 .watch
                 .orders

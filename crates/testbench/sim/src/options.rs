@@ -8,8 +8,9 @@ use feederwide_failover::Group;
 use feederwide_faults::{Effect, Layout, LeadIn, ScheduledFault, Script, ScriptError, write_lists};
 use feederwide_grid::Case;
 use feederwide_model::{DeviceTiming, Forecast, Policy, Resolution, Site};
-use feederwide_plant::{PowerCut, Sky};
+use feederwide_plant::{PowerCut, RecordError, SensorDefect, Sensors, Sky, true_case};
 use feederwide_provision::{Division, Host, failover_groups_in_zones, partition};
+use std::borrow::Cow;
 use std::path::Path;
 use std::time::Duration;
 
@@ -34,6 +35,13 @@ pub struct Options {
     pub devices: DeviceOptions,
     /// What the meters read.
     pub meters: Meters,
+    /// How the true network, which the plant runs, differs from the case.
+    // Gains a view of what wrong records do, and of what measurements mend. Off since the promises are for the case's model.
+    // Turn it on before a roll-out. See journal/correcting-the-model.md.
+    pub wrong_records: Vec<RecordError>,
+    /// What is wrong with one device's sensor.
+    // Gains a test that one bad sensor does no harm. Off so that seeds draw what they always have. See the same entry.
+    pub bad_sensor: Option<SensorDefect>,
     /// Whether each restart takes a host from the last release's wire version to this build's, or back. With an odd seed
     /// they all begin on this build's.
     // Gains a test of fleets that mix two wire formats. Off since such a tree does without the newest features. Turn it
@@ -162,6 +170,8 @@ impl Default for Options {
             seed: 1,
             devices: DeviceOptions::default(),
             meters: Meters::default(),
+            wrong_records: Vec::new(),
+            bad_sensor: None,
             upgrades: false,
             orders: false,
             further_orders: false,
@@ -178,6 +188,22 @@ impl Default for Options {
 }
 
 impl Options {
+    /// The network that the plant runs, before any weather.
+    pub fn true_case<'a>(&self, case: &'a Case) -> Cow<'a, Case> {
+        match self.wrong_records[..] {
+            [] => Cow::Borrowed(case),
+            _ => Cow::Owned(true_case(case, &self.wrong_records, self.seed)),
+        }
+    }
+
+    /// The sensors that read that plant every second, if there are any.
+    pub fn sensors(&self, case: &Case) -> Option<Sensors> {
+        let is_implied =
+            self.meters == Meters::Plant && (self.bad_sensor.is_some() || !self.wrong_records.is_empty());
+        let sensors = || Sensors::new(case, self.seed).with_defect(case, self.bad_sensor, self.seed);
+        (is_implied || self.meters == Meters::Sensors).then(sensors)
+    }
+
     /// The faults of a run on `case`, as a script that gives the same run again.
     pub fn script(&self, case: &Case) -> Result<Script, Error> {
         Ok(self.draw_faults(case)?.0)

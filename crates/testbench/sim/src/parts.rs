@@ -142,6 +142,7 @@ impl Part<'_> {
         all.sessions.sort_by_key(|outcome| outcome.session);
         all.served.extend(own.served);
         all.breaches.extend(own.breaches);
+        all.findings.extend(own.findings);
         all.takeovers.extend(own.takeovers);
         all.by_tree.extend(own.by_tree);
         all.started_s = all.started_s.min(own.started_s);

@@ -8,7 +8,7 @@ use crate::steering::Steering;
 use crate::{Error, Meters, Options, Summary, Viewer};
 use feederwide_grid::Case;
 use feederwide_grid::progress::Progress;
-use feederwide_model::Instant;
+use feederwide_model::{BusId, Instant, METER_INTERVAL};
 use feederwide_plant::{Course, Excursion, Plant, Weather, write_scores};
 use feederwide_record::{Files, Record, Sink};
 use std::borrow::Cow;
@@ -56,11 +56,12 @@ fn record_part(
     let mut observer = Observer::new(case, options, files)?;
     observer.numbers.clone_from(&part.numbers);
     let mut run = Run::boot(case, options, viewer)?;
-    let real_case = options.weather.map(|_| Weather::real_case(case, options.seed));
-    let real_case = real_case.as_ref().unwrap_or(case);
+    let true_case = options.true_case(case);
+    let real_case = options.weather.map(|_| Weather::real_case(&true_case, options.seed));
+    let real_case = real_case.as_ref().unwrap_or(&true_case);
     let mut plant = Plant::new(real_case).with_power_cuts(options.power_cuts(case)?);
     let mut weather = options.weather.map(|sky| Weather::new(real_case, sky, options.seed));
-    let step = if weather.is_some() { Weather::STEP } else { LONGEST_STRETCH };
+    let step = if weather.is_some() { Weather::STEP } else { step_of(&run) };
     let span = options.period * case.sessions().len() as u32;
     let (mut unwritten, mut steering) = (None, Steering::new(case.network()));
     loop {
@@ -73,19 +74,20 @@ fn record_part(
                 *run.posed.to_mut().conditions_mut(session) = weather.forecast(session);
             }
             weather.step(run.now().as_secs_f64(), run.due_session(), &mut plant);
-            if options.meters == Meters::Plant && case.network().has_curves() {
+            if run.sensors.is_none() && options.meters == Meters::Plant && case.network().has_curves() {
                 run.measure(&plant.readings());
             }
         }
+        if let Some(stretch) = unwritten.take_if(|_| run.sensors.is_some()) {
+            play(case, stretch, &mut steering, &mut plant, &mut observer)?;
+        }
+        run.sense(&mut plant);
         let mut written = Ok(());
         unwritten = rayon::in_place_scope(|scope| {
-            if let Some(Stretch { from, begins, log }) = unwritten {
+            if let Some(stretch) = unwritten {
                 let (steering, plant, observer, written) =
                     (&mut steering, &mut plant, &mut observer, &mut written);
-                scope.spawn(move |_| {
-                    begins.into_iter().for_each(|session| plant.forecast(from.as_secs_f64(), session));
-                    *written = steer(case, log, steering, plant, observer);
-                });
+                scope.spawn(move |_| *written = play(case, stretch, steering, plant, observer));
             }
             run.next_stretch(step, viewer)
         });
@@ -101,21 +103,43 @@ fn record_part(
     }
     course.add(plant, run.now().as_secs_f64())?;
     write_issued(&run, folder)?;
-    Ok(Summary { comparison, ..observer.finish(&run)?.1 })
+    Ok(Summary { comparison, findings: findings(&mut run), ..observer.finish(&run)?.1 })
 }
 
 /// Runs `case` with the plant and without weather, and keeps the record in memory.
 pub(crate) fn record_in_memory(case: &Case, options: &Options) -> Result<(Record, Summary), Error> {
     let mut observer = Observer::new(case, options, Record::default())?;
-    let mut plant = Plant::new(case).with_power_cuts(options.power_cuts(case)?);
+    let true_case = options.true_case(case);
+    let mut plant = Plant::new(&true_case).with_power_cuts(options.power_cuts(case)?);
     let (mut run, mut steering) = (Run::boot(case, options, &mut None)?, Steering::new(case.network()));
-    while let Some(Stretch { from, begins, log }) = run.next_stretch(LONGEST_STRETCH, &mut None) {
-        begins.into_iter().for_each(|session| plant.forecast(from.as_secs_f64(), session));
-        steer(case, log, &mut steering, &mut plant, &mut observer)?;
+    while let Some(stretch) = run.next_stretch(step_of(&run), &mut None) {
+        play(case, stretch, &mut steering, &mut plant, &mut observer)?;
+        run.sense(&mut plant);
     }
     let excursions = plant.finish(run.now().as_secs_f64()).iter().filter_map(Excursion::applied).collect();
     let (record, summary) = observer.finish(&run)?;
-    Ok((Record { excursions, ..record }, summary))
+    Ok((Record { excursions, ..record }, Summary { findings: findings(&mut run), ..summary }))
+}
+
+fn step_of(run: &Run) -> std::time::Duration {
+    if run.sensors.is_some() { METER_INTERVAL } else { LONGEST_STRETCH }
+}
+
+fn findings(run: &mut Run) -> Vec<(BusId, String)> {
+    let statuses = if run.sensors.is_some() { run.statuses() } else { Vec::new() };
+    statuses.iter().flat_map(|status| status.findings().map(|text| (status.bus, text))).collect()
+}
+
+/// Puts a stretch through a plant whose forecasts come true.
+fn play(
+    case: &Case,
+    Stretch { from, begins, log }: Stretch,
+    steering: &mut Steering,
+    plant: &mut Plant,
+    observer: &mut Observer<impl Sink>,
+) -> io::Result<()> {
+    begins.into_iter().for_each(|session| plant.forecast(from.as_secs_f64(), session));
+    steer(case, log, steering, plant, observer)
 }
 
 fn steer(

@@ -5,15 +5,16 @@ use crate::costs::Usage;
 use crate::engine::{Engine, Input};
 use crate::log::{Entry, HostEvent};
 use crate::machine::{Link, unix_time};
-use crate::meters::Erratic;
+use crate::meters::{Erratic, note_false_reading};
 use crate::view::{self, Viewer};
 use crate::{Error, HostCost, Options, Traffic, Work, orders, placement};
 use feederwide_controller::{EventKind, Phase};
 use feederwide_faults::LeadIn;
 use feederwide_grid::Case;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, METER_INTERVAL, Session};
-use feederwide_plant::Readings;
+use feederwide_model::{DeviceId, Instant, METER_INTERVAL, Session};
+use feederwide_plant::{Plant, Readings, Sensors};
+use feederwide_record::FalseReading;
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -56,6 +57,11 @@ pub(crate) struct Run<'a> {
     bytes_at_start: Vec<u64>,
     bytes_at_tail: Vec<u64>,
     pub(crate) erratic: Option<Erratic<'a>>,
+    pub(crate) sensors: Option<Sensors>,
+    /// For each device, the extremes that its sensor has shown.
+    pub(crate) false_readings: Vec<Vec<FalseReading>>,
+    /// A device that has been taken to miss its setpoint, on the word of its bad sensor.
+    pub(crate) misjudged: Option<DeviceId>,
 }
 
 impl<'a> Run<'a> {
@@ -125,6 +131,9 @@ impl<'a> Run<'a> {
             bytes_at_start: Vec::new(),
             bytes_at_tail: Vec::new(),
             erratic: Erratic::new(case, options),
+            sensors: options.sensors(case),
+            false_readings: vec![Vec::new(); case.network().devices().len()],
+            misjudged: None,
         })
     }
 
@@ -211,6 +220,33 @@ impl<'a> Run<'a> {
     /// The meters read this now.
     pub fn measure(&mut self, readings: &Readings) {
         self.engine.visit(|machine, queue| machine.measure(&self.posed, readings, queue));
+    }
+
+    /// Any sensors read `plant`, which has been given all that has happened.
+    pub fn sense(&mut self, plant: &mut Plant) {
+        let now_s = self.now().as_secs_f64();
+        let Some(sensors) = &mut self.sensors else { return };
+        let readings = sensors.read(now_s, plant.readings_at(now_s));
+        let (devices, bad) = (self.posed.network().devices(), sensors.bad_device());
+        for (((_, device), shown), extremes) in
+            devices.iter().zip(&readings.devices).zip(&mut self.false_readings)
+        {
+            shown.iter().for_each(|shown| note_false_reading(extremes, device.id, now_s, shown.power));
+        }
+        if let Some(bad) = bad.map(|bad| devices[bad].1.id).filter(|_| self.misjudged.is_none()) {
+            let mut statuses = self.device_statuses().into_iter();
+            self.misjudged =
+                statuses.any(|own| own.device == bad && own.delivery_problem.is_some()).then_some(bad);
+        }
+        self.measure(&readings);
+    }
+
+    /// What the running hosts say of their buses.
+    pub fn statuses(&mut self) -> Vec<feederwide_controller::Status> {
+        let now = self.engine.now();
+        let mut all = Vec::from_iter(self.engine.machines().flat_map(|machine| machine.controllers(now)));
+        all.sort_by_key(|status| status.bus);
+        all
     }
 
     /// What the running hosts say of their devices.

@@ -100,6 +100,11 @@ impl<'a> Simulation<'a> {
         statuses
     }
 
+    /// What they say of the buses, likewise.
+    pub fn buses(&mut self) -> Vec<feederwide_controller::Status> {
+        self.run.statuses()
+    }
+
     /// Where each stepper stands.
     pub fn positions(&self) -> &BTreeMap<DeviceId, Position> {
         &self.positions

@@ -29,6 +29,9 @@ pub struct Summary {
     pub breaches: Vec<Breach>,
     /// With standbys, each time that a machine started a shard's controllers after the first forecast.
     pub takeovers: Vec<Takeover>,
+    /// What the buses said at the end, in a run with sensors, of those and of the records.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub findings: Vec<(BusId, String)>,
     /// What the faults did to the sessions of each tree, by its source.
     #[serde(skip)]
     pub by_tree: BTreeMap<BusId, TreeAllowances>,
@@ -46,6 +49,9 @@ pub struct Summary {
     /// The extremes that erratic meters showed for the devices.
     #[serde(skip)]
     pub false_readings: Vec<FalseReading>,
+    /// A device that obeyed, and was taken to miss its setpoint on the word of its bad sensor.
+    #[serde(skip)]
+    pub misjudged: Option<feederwide_model::DeviceId>,
     /// The operator's orders.
     #[serde(skip)]
     pub orders: Vec<feederwide_record::OrderedCap>,
@@ -74,7 +80,9 @@ impl Summary {
             undatable: Vec::new(),
             best_effort: options.policy == Policy::BestEffort,
             strict: options.policy == Policy::Strict,
-            disturbed: options.weather.is_some() || options.meters == Meters::Erratic,
+            disturbed: options.weather.is_some()
+                || options.meters == Meters::Erratic
+                || !options.wrong_records.is_empty(),
             faults: options.faults != Faults::None,
             fault_times: Some(self.fault_times.clone()).filter(|_| options.faults != Faults::None),
             min_delay_s: options.min_delay().as_secs_f64(),

@@ -7,7 +7,7 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_model::{BusId, Policy};
-use feederwide_record::{Breach, Record, SessionRow, verify, verify_recovery};
+use feederwide_record::{Breach, Promise, Record, SessionRow, verify, verify_recovery};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -23,7 +23,7 @@ pub struct Trial {
     pub record: Record,
     /// All that was wrong.
     pub findings: Vec<Finding>,
-    /// The commits whose problems have no optimum to compare their costs with, in words.
+    /// The commits whose problems have no optimum to compare their costs with, and what a known issue excuses, in words.
     pub skipped: Vec<String>,
 }
 
@@ -58,7 +58,7 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let allowances = summary.allowances(options);
     let verdict = verify(case, &record, &allowances)?;
     let (unjudged, skipped) = verdict.sessions.iter().partition::<Vec<_>, _>(|row| row.unjudged);
-    let skipped = skipped.into_iter().filter_map(SessionRow::skipped).collect();
+    let mut skipped = Vec::from_iter(skipped.into_iter().filter_map(SessionRow::skipped));
     let breaches = summary.breaches.iter().cloned().chain(verdict.breaches);
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
     findings.extend(unjudged.into_iter().filter_map(SessionRow::skipped).map(Finding::Unjudged));
@@ -73,6 +73,19 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
         let pairs = summary.sessions[last.clone()].iter().zip(&calm.sessions[last]);
         let lost = pairs.filter(|(faulty, calm)| is_applied(calm) && !is_applied(faulty));
         findings.extend(lost.map(|(faulty, _)| Finding::NoRecovery(faulty.source, faulty.reason.clone())));
+    }
+    // That is a known issue. The limits and all other promises are still judged.
+    if let Some(device) = summary.misjudged {
+        let follows = |finding: &Finding| match finding {
+            Finding::Broken(Breach { promise, detail, .. }) => {
+                *promise == Promise::Cost || detail.starts_with(&format!("device {device} fell back"))
+            }
+            other => matches!(other, Finding::NoRecovery(..)),
+        };
+        let excused = findings.extract_if(.., |finding| follows(finding));
+        skipped.extend(
+            excused.map(|it| format!("SKIPPED, as device {device} was misjudged by its bad sensor: {it}")),
+        );
     }
     Ok(Trial { summary, record, findings, skipped })
 }

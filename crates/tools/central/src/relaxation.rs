@@ -48,7 +48,7 @@ pub fn relaxation(problem: &Problem, sizes: &[f64]) -> (Program, Vec<(usize, Var
         let [bus, parent] = buses.get_disjoint_mut([at, parent]).expect("no bus is its own parent");
         let kinds = [Limit::VoltageLow, Limit::VoltageHigh, Limit::Current];
         let limits = kinds.map(|kind| {
-            Some(problem.keeping_room(at, &Leg::BALANCED, problem.sites()[at].limit_cost(kind)?))
+            Some(problem.keeping_room(at, &Leg::BALANCED, problem.limited_site(at).limit_cost(kind)?))
         });
         let l = add_line(&mut program, line, limits, bus, parent);
         program.add_cost(l * (problem.loss_price() * line.r_pu));

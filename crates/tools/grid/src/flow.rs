@@ -74,9 +74,10 @@ impl Problem<'_> {
 
     /// The voltage magnitude that `device`, which is at `bus`, measures in this `state`.
     pub fn terminal_voltage(&self, state: &PowerFlow, bus: usize, device: &Device) -> f64 {
-        match &self.sites()[bus].wiring {
+        let site = self.limited_site(bus);
+        match &site.wiring {
             Some(wiring) => wiring.terminal_voltage(device, state.phases[bus].voltage.as_slice()),
-            None => state.v[bus].sqrt(),
+            None => state.v[bus].sqrt() * self.correction(bus).map_or(1.0, |own| own.terminal_factor(&site)),
         }
     }
 

@@ -58,6 +58,16 @@ impl PhaseSpec {
         Line { r_pu: mean.re, x_pu: mean.im, i_max_pu }
     }
 
+    /// Its `ratio` in full, if its parent has these phases.
+    pub fn ratio_from(&self, parent: &Phases) -> Vec<f64> {
+        let of_line = self
+            .phases
+            .digits()
+            .iter()
+            .flat_map(|own| parent.digits().iter().map(move |theirs| f64::from(own == theirs)));
+        if self.ratio.is_empty() { of_line.collect() } else { self.ratio.clone() }
+    }
+
     /// The wiring of a source that is held at `voltage_pu`.
     pub(crate) fn as_source(&self, voltage_pu: f64) -> Result<Wiring, WiringError> {
         if self.angles_deg.len() != self.phases.count() {
@@ -70,13 +80,11 @@ impl PhaseSpec {
     /// The wiring of a bus that `parent` feeds. The parent is told which of its phases this bus is tied to.
     pub(crate) fn fed_by(&self, parent: &mut Wiring) -> Result<Wiring, WiringError> {
         let (own, theirs) = (self.phases.digits(), parent.phases.digits());
-        let ratio = match self.ratio.len() {
+        let entries = self.ratio_from(&parent.phases);
+        let ratio = match entries.len() {
             _ if !self.angles_deg.is_empty() => return Err(WiringError::Angles),
-            0 => {
-                DMatrix::from_fn(own.len(), theirs.len(), |row, column| f64::from(own[row] == theirs[column]))
-            }
             size if size == own.len() * theirs.len() => {
-                DMatrix::from_row_slice(own.len(), theirs.len(), &self.ratio)
+                DMatrix::from_row_slice(own.len(), theirs.len(), &entries)
             }
             _ => return Err(WiringError::RatioSize),
         };
@@ -109,6 +117,7 @@ impl PhaseSpec {
             connections,
             steppers,
             position_ranges: Vec::new(),
+            voltage_shares: Default::default(),
         }
     }
 }

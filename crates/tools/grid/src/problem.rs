@@ -2,8 +2,8 @@
 
 use crate::{Conditions, Network, Tree};
 use feederwide_model::{
-    Device, DeviceId, DeviceKind, DeviceRange, FlowLimit, Leg, Limit, LimitCost, Line, PhaseLoad, Position,
-    Power, Site, Wiring, tolerance,
+    Correction, Device, DeviceId, DeviceKind, DeviceRange, FlowLimit, Leg, Limit, LimitCost, Line, PhaseLoad,
+    Position, Power, Site, Wiring, tolerance,
 };
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -144,7 +144,18 @@ impl<'a> Problem<'a> {
     pub fn limited_site(&self, bus: usize) -> Cow<'a, Site> {
         let (site, factor) =
             (&self.sites()[bus], self.conditions.jump_factors.get(&(self.tree.buses.start + bus)));
-        factor.and_then(|&factor| site.narrowed(Some(factor)).ok()).map_or(Cow::Borrowed(site), Cow::Owned)
+        let site = factor
+            .and_then(|&factor| site.narrowed(Some(factor)).ok())
+            .map_or(Cow::Borrowed(site), Cow::Owned);
+        match self.correction(bus) {
+            Some(correction) => Cow::Owned(site.into_owned().corrected(correction)),
+            None => site,
+        }
+    }
+
+    /// How measurements have corrected its model, if they have.
+    pub fn correction(&self, bus: usize) -> Option<&'a Correction> {
+        self.conditions.corrections.get(&(self.tree.buses.start + bus))
     }
 
     /// What the session asks of the real power that arrives at each bus, where it asks anything.
@@ -198,6 +209,7 @@ impl<'a> Problem<'a> {
     pub fn wiring(&self, bus: usize) -> Wiring {
         let mut wiring =
             Wiring::clone(self.sites()[bus].wiring.as_ref().expect("only an unbalanced bus has a wiring"));
+        wiring.voltage_shares = self.correction(bus).copied().unwrap_or_default().voltage_shares;
         wiring.set_positions(self.phase_loads(bus));
         for (place, stepper) in self.sites()[bus].steppers().iter().enumerate() {
             if let Some(&position) = self.positions.get(&stepper.id) {

@@ -292,3 +292,25 @@ fn room_for_loads_that_jump_reaches_a_new_bus_and_is_not_taken_into_a_transfer()
         switching(&[1], &[2]).draft(folder.path()).err().expect("although those loads have no supply now");
     assert!(refusal.to_string().contains("loads that jump"), "{refusal}");
 }
+
+#[test]
+fn a_found_phase_and_tap_change_only_the_ratio() {
+    let folder = unbalanced_feeders();
+    let change = Change { phases: vec![(BusId(4), 3)], taps: vec![(BusId(5), 1.025)], ..Change::default() };
+    let case = make(&change, &folder);
+    let [moved, tapped] =
+        [4, 5].map(|bus| case.sites()[case.network().bus_index(BusId(bus)).unwrap()].wiring.clone().unwrap());
+    assert_eq!((moved.phases.digits(), moved.branch.unwrap().parent_phases.digits()), (&[2][..], &[3][..]));
+    assert_eq!(tapped.branch.unwrap().ratio.as_slice(), [1.025]);
+    for (phases, taps, words) in [
+        (vec![(BusId(2), 1)], vec![], "not fed from just one"),
+        (vec![(BusId(4), 4)], vec![], "its parent has the phases 123"),
+        (vec![], vec![(BusId(0), 1.025)], "is a source"),
+        (vec![], vec![(BusId(5), 2.5)], "not within"),
+        (vec![], vec![(BusId(99), 1.025)], "no bus 99"),
+    ] {
+        let refusal =
+            Change { phases, taps, ..Change::default() }.draft(folder.path()).err().unwrap().to_string();
+        assert!(refusal.contains(words), "{refusal}");
+    }
+}

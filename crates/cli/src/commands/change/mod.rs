@@ -49,6 +49,12 @@ pub struct Args {
     released: Vec<u64>,
     #[command(flatten)]
     access: Access,
+    /// Accept a finding that a bus is fed from another phase of its parent, such as `17=2`.
+    #[arg(long, value_name = "BUS=PHASE", num_args = 1.., value_parser = of_bus::<u8>)]
+    phase: Vec<(BusId, u8)>,
+    /// Accept a finding that a transformer gives this many times the recorded voltage, such as `3=1.025`.
+    #[arg(long, value_name = "BUS=FACTOR", num_args = 1.., value_parser = of_bus::<f64>)]
+    tap: Vec<(BusId, f64)>,
     /// Open these switches.
     #[arg(long, value_name = "SWITCH", num_args = 1..)]
     open: Vec<u64>,
@@ -281,6 +287,8 @@ impl Args {
         }
         let change = Change {
             rates_reactances: self.rate_reactances,
+            phases: self.phase.clone(),
+            taps: self.tap.clone(),
             open: self.open.clone(),
             close: self.close.clone(),
             remove_devices: self.remove_device.iter().copied().map(DeviceId).collect(),
@@ -290,6 +298,12 @@ impl Args {
         };
         Ok((change, placed))
     }
+}
+
+fn of_bus<T: std::str::FromStr>(text: &str) -> Result<(BusId, T), &'static str> {
+    let parts =
+        text.split_once('=').and_then(|(bus, value)| bus.trim().parse().ok().zip(value.trim().parse().ok()));
+    parts.map(|(bus, value)| (BusId(bus), value)).ok_or("expected a bus's number, `=` and a number")
 }
 
 fn fields(row: &str) -> Result<Fields, String> {

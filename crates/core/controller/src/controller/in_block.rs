@@ -1,6 +1,7 @@
 //! A controller in a *block*: connected buses of one shard, which their host solves in sweeps and lets vote in waves.
 
 use super::Controller;
+use crate::corrections::CORRECTION_LANE;
 use crate::iteration::{ITERATE_LANE, StepNeed};
 use crate::overloads::OVERLOAD_LANE;
 use crate::scenarios::SCENARIO_LANE;
@@ -89,6 +90,9 @@ impl Controller {
         }
         if is_new[OVERLOAD_LANE] && neighbour.site.parent_port() == Some(their_port) {
             neighbour.overloads.hear_direct(&self.overloads, now);
+        }
+        if is_new[CORRECTION_LANE] {
+            neighbour.corrections.hear_direct(&neighbour.site, their_port, &self.corrections, port, now);
         }
         if is_new[AGREEMENT_LANE] {
             neighbour.voting.hear_direct(their_port, &self.voting, port, now);

@@ -241,6 +241,8 @@ impl Controller {
     pub(super) fn solve(&mut self, forecast: Forecast, header: SessionHeader, now: Instant) {
         self.tree_wide.set_header(header, now);
         let committed = self.voting.agreement.committed();
+        let correction = self.freeze_correction(header.session, now);
+        self.iteration.set_correction(header.session, correction);
         self.iteration.set_forecast(
             &self.site,
             header.session,

@@ -4,7 +4,7 @@ use crate::iteration::Checkpoint;
 use crate::store::{ERASED_RECORD, Records};
 use crate::tree_wide::SessionHeader;
 use crate::{Slot, voting};
-use feederwide_model::{Device, Fingerprint, SessionId, Setpoint, Site};
+use feederwide_model::{Device, Fingerprint, SessionId, Setpoint, Site, UnixTime};
 
 /// What [`Slot::Iterate`] holds.
 pub(crate) struct SavedIterate<'a> {
@@ -13,6 +13,8 @@ pub(crate) struct SavedIterate<'a> {
     pub newest_real: SessionId,
     /// The trees that the iterate's forecast is meant for.
     pub trees: Vec<Fingerprint>,
+    /// When the last round of corrections had begun.
+    pub measured_at: UnixTime,
     pub iterate: Checkpoint<'a>,
 }
 

@@ -12,6 +12,7 @@ const PATIENCE: Patience = {
     let mut patience = [Duration::ZERO; LANES];
     patience[ITERATE_LANE] = Duration::from_millis(300);
     patience[SCENARIO_LANE] = Duration::from_secs(2);
+    patience[crate::corrections::CORRECTION_LANE] = Duration::from_secs(2);
     patience
 };
 

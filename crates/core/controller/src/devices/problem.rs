@@ -11,11 +11,15 @@
 //! **Half circles.** The solver begins with all that the certificate allows a battery with [two rates](feederwide_model::HalfCircle),
 //! and the vote takes the nearest point that the battery can give. A late session solves within that point's convex part.
 //!
+//! **Measurements** enter here and nowhere else, as the session's [`Correction`] of the site.
+//!
 //! **Curves and caps** are added to the voted injections afterwards, so neither the solver nor the certificate knows of them.
 
 use super::{Devices, LeftOut, Sensitivity};
 use feederwide_agreement::Stance;
-use feederwide_model::{DeviceRange, Forecast, InjectionRange, Power, Resolution, Setpoint, Site};
+use feederwide_model::{
+    Correction, DeviceRange, Forecast, InjectionRange, Power, Resolution, Setpoint, Site,
+};
 use feederwide_solver::Estimate;
 
 /// An inverter that may go uncapped is not curtailed by less than this share of its rating.
@@ -33,6 +37,7 @@ pub(crate) struct Problem {
     pub narrowed: Vec<DeviceRange>,
     pub left_out: Vec<LeftOut>,
     pub stance: Stance,
+    pub correction: Correction,
     /// `None` for a device that gets no setpoint.
     resolutions: Vec<Option<Resolution>>,
 }
@@ -40,7 +45,8 @@ pub(crate) struct Problem {
 impl Devices {
     pub fn problem(&self, site: &Site, forecast: &Forecast) -> Problem {
         let flow_limit = forecast.flow_limit.map(|limit| site.narrowed_flow(limit, forecast.jump_factor));
-        let mut site = site.narrowed(forecast.jump_factor).expect("the forecast was validated for this site");
+        let site = site.narrowed(forecast.jump_factor).expect("the forecast was validated for this site");
+        let (mut site, correction) = (site.corrected(&self.correction), self.correction);
         let mut forecast = Forecast { flow_limit, ..forecast.clone() };
         if let Some(wiring) = &mut site.wiring {
             wiring.set_positions(&forecast.phase_loads);
@@ -84,7 +90,16 @@ impl Devices {
         for (place, part) in parts {
             narrowed_site.get_or_insert_with(|| site.clone()).devices[place] = part;
         }
-        Problem { site, narrowed_site, forecast, narrowed, left_out, stance: self.stance(), resolutions }
+        Problem {
+            site,
+            narrowed_site,
+            forecast,
+            narrowed,
+            left_out,
+            stance: self.stance(),
+            correction,
+            resolutions,
+        }
     }
 }
 
@@ -160,9 +175,14 @@ impl Problem {
                 resolution.lifted_cap(device, self.forecast.ranges[index]).filter(|_| power.p == range.p_ref);
             let setpoint = Setpoint { cap, ..power.into() };
             if device.has_curve() && !resolution.lacks_curves && slopes[index] > 0.0 {
+                let factor = self.correction.terminal_factor(&self.site);
                 return Some(
-                    Setpoint { widening_pu, ..setpoint }
-                        .with_curve(device, estimate.terminal_voltage(&self.site, device), slopes[index])
+                    Setpoint { widening_pu: widening_pu.map(|own| factor * own), ..setpoint }
+                        .with_curve(
+                            device,
+                            factor * estimate.terminal_voltage(&self.site, device),
+                            slopes[index],
+                        )
                         .sparing_real_power(&self.site, device),
                 );
             }

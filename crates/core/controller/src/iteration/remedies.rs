@@ -93,6 +93,8 @@ impl Iteration {
                 self.devices.take_in(one);
             }
             self.devices.steppers.iter_mut().for_each(Steering::retreat);
+            self.devices.correction =
+                self.eased_correction(site, self.strategy.restarts()).unwrap_or(self.devices.correction);
         }
         self.solver.go_back(now);
         self.pose_again(site);

@@ -292,6 +292,11 @@ impl Strategy {
         self.attempt.restarts == 0
     }
 
+    /// How often it has begun again.
+    pub fn restarts(&self) -> u8 {
+        self.attempt.restarts
+    }
+
     /// A guess has been taken back during the search for the nearest miss.
     pub fn refute_guesses(&mut self, now: Instant) {
         if self.takes_advice {

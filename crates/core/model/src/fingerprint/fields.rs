@@ -85,7 +85,17 @@ impl Bytes {
 
     fn add_wiring(
         &mut self,
-        Wiring { phases, no_load, shunt, branch, children, connections, steppers, position_ranges: _ }: &Wiring,
+        Wiring {
+            phases,
+            no_load,
+            shunt,
+            branch,
+            children,
+            connections,
+            steppers,
+            position_ranges: _,
+            voltage_shares: _,
+        }: &Wiring,
     ) {
         self.add((phases, no_load, shunt));
         self.add_each(

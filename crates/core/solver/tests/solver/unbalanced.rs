@@ -23,6 +23,7 @@ fn wiring(site: &Site) -> Wiring {
     Wiring {
         steppers: Vec::new(),
         position_ranges: Vec::new(),
+        voltage_shares: Default::default(),
         branch: site.line.map(branch),
         children: site.child_ports().map(tie).collect(),
         connections: [(site.devices[0].id, Connection::Ground(1))].into(),

@@ -69,7 +69,10 @@ impl DeviceVisits {
         if change.is_none() {
             self.reporter.status.set_measured(Some(reading));
             self.note_measured(turn.now);
-            let measured = reading.terminals.and_then(|at| Measured::new(at, reading.lacks_q_meter));
+            let measured = reading
+                .terminals
+                .filter(|at| !at.is_absurd(&self.device))
+                .and_then(|at| Measured::new(at, reading.lacks_q_meter));
             self.ability.note_reading(&self.device, reading.service, measured, turn.now);
             if let Some(power) = measured.map(Measured::power) {
                 let (known, is_free) = (&mut self.reporter.record.conduct, self.restrained.cap().is_none());

@@ -35,6 +35,8 @@ enum View {
     Buses,
     Links,
     Devices,
+    /// The sensors that are not believed, and what the measurements say is wrong with the records.
+    Findings,
     /// With standbys: who runs the buses of each host that these nodes can run.
     Shards,
 }
@@ -56,6 +58,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         View::Buses => output::print(&Vec::from_iter(buses().map(BusRow::of)), args.format),
         View::Links => output::print(&Vec::from_iter(buses().flat_map(LinkRow::all_of)), args.format),
         View::Devices => output::print(&Vec::from_iter(buses().flat_map(DeviceRow::all_of)), args.format),
+        View::Findings => output::print(&Vec::from_iter(buses().flat_map(FindingRow::all_of)), args.format),
         View::Shards => {
             output::print(&Vec::from_iter(snapshots.iter().flat_map(ShardRow::all_of)), args.format)
         }
@@ -65,6 +68,18 @@ pub fn run(args: &Args) -> Result<Exit> {
     }
     let is_well = snapshots.len() == hosts.len() && snapshots.iter().all(|node| node.problem().is_none());
     Ok(if is_well { Exit::Success } else { Exit::CheckFailed })
+}
+
+#[derive(Serialize)]
+struct FindingRow {
+    bus: BusId,
+    finding: String,
+}
+
+impl FindingRow {
+    fn all_of(bus: &BusStatus) -> impl Iterator<Item = Self> {
+        bus.findings().map(|finding| Self { bus: bus.bus, finding })
+    }
 }
 
 #[derive(Serialize)]

@@ -289,6 +289,7 @@ impl Bundle {
                 earlier_timing: self.part.earlier_timers.get(&site.bus).copied().unwrap_or_default().timing(),
                 planning: self.part.planning.get(&site.bus).cloned().map(Into::into),
                 serials: site.devices.iter().filter_map(serial).collect(),
+                referral: self.referral(site.bus),
             })
         };
         let buses = self.part.sites.iter().map(bus).collect::<Result<_, _>>()?;

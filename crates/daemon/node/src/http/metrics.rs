@@ -143,6 +143,18 @@ impl Page {
             let shedding = Powers::of(buses).shedding_devices;
             self.count("shedding_devices", "Inverters that an overloaded line holds down", shedding);
         }
+        let suspects = buses.iter().map(|bus| bus.suspects.len()).sum();
+        self.count(
+            "suspect_sensors",
+            "Sensors that were not believed in the last round of corrections",
+            suspects,
+        );
+        let discrepancies = buses.iter().map(|bus| bus.discrepancies.len()).sum();
+        self.count(
+            "record_discrepancies",
+            "Phases, taps and loads that are measured to differ from the records",
+            discrepancies,
+        );
         let meters = || buses.iter().filter_map(|bus| bus.meter);
         if meters().next().is_some() {
             let states = each("meter", |state| meters().filter(|&meter| meter == state).count() as f64);

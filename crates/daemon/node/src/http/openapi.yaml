@@ -522,6 +522,13 @@ components:
             is_unproved: { type: boolean, description: "They were committed as a last resort: proved safe, but not proved to be within 1% of the optimum." }
             gap_share: { type: [number, "null"], description: "If so, how far from the optimum their cost can be, as a share. Null if there is no bound." }
             flow: { $ref: "#/components/schemas/Flow" }
+            correction:
+              description: How measurements have corrected the model that they were proved for, if they have.
+              type: object
+              properties:
+                voltage_shares: { type: array, items: { type: number }, description: "For each of the bus's phases, how far its real voltage is above the model's." }
+                insets_pu: { type: array, items: { type: number }, description: "How far its lower and its upper limit have moved inwards besides." }
+                current_share: { type: number, description: "How far the real current of its line is above the model's." }
             exceeded:
               description: With best effort, the limits of this bus that they are declared to exceed.
               type: array
@@ -571,6 +578,29 @@ components:
         wire_version: { type: [integer, "null"], description: "The newest that every host of its tree speaks, once it has caught up." }
         curtailed_kw: { type: number, description: "How much of the newest forecast's sun is above what its solar inverters are told." }
         meter: { enum: [working, dead, frozen, absurd], description: "Its meter, once that has given a reading or has failed to." }
+        suspects:
+          description: Its sensors that were not believed in the last round of corrections.
+          type: array
+          items:
+            type: object
+            properties:
+              device: { type: integer, description: "Absent for the bus's meter." }
+              fault: { enum: [silent, frozen, absurd, disagrees] }
+        discrepancies:
+          description: What the measurements say is wrong with its records, or with a child's.
+          type: array
+          items:
+            type: object
+            properties:
+              kind: { enum: [phase, tap, load] }
+              bus: { type: integer }
+              minutes: { type: integer, description: How many rounds it rests on. }
+              recorded: { type: integer, description: "The phase of its parent that the records have it on." }
+              found: { type: integer, description: "The one that it seems to be on." }
+              recorded_misfit_pu: { type: number }
+              found_misfit_pu: { type: number }
+              factor: { type: number, description: "A tap's real ratio over the recorded one." }
+              kw: { type: number, description: "The load that nobody has forecast." }
         measured:
           description: What its meter reads, while that is working.
           type: object

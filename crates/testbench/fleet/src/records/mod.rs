@@ -192,14 +192,21 @@ fn run_plant<'a>(case: &'a Case, cuts: Vec<PowerCut>, timed: &[(f64, Happening)]
                 let left_out = devices.filter(|(_, setpoint)| setpoint.is_none());
                 left_out.for_each(|(device, _)| plant.steer(time_s, device, Mode::Fallback));
             }
-            &Happening::Steered(_, device, mode) if let Some(device) = network.device_index(device) => {
-                plant.steer(time_s, device, mode)
-            }
-            &Happening::Moved(bus, device, _, to) if let Some(bus) = network.bus_index(bus) => {
-                plant.move_stepper(time_s, bus, device, to)
-            }
-            _ => {}
+            other => follow(&mut plant, network, time_s, other),
         }
     }
     plant
+}
+
+/// Gives `plant` what a device or a stepper has done.
+pub(crate) fn follow(plant: &mut Plant, network: &feederwide_grid::Network, time_s: f64, what: &Happening) {
+    match *what {
+        Happening::Steered(_, device, mode) if let Some(device) = network.device_index(device) => {
+            plant.steer(time_s, device, mode)
+        }
+        Happening::Moved(bus, device, _, to) if let Some(bus) = network.bus_index(bus) => {
+            plant.move_stepper(time_s, bus, device, to)
+        }
+        _ => {}
+    }
 }

@@ -6,6 +6,7 @@ mod nodes;
 mod orchestrator;
 mod process;
 mod progress;
+mod sensing;
 mod step_queue;
 mod tail;
 mod usage;
@@ -25,6 +26,7 @@ use feederwide_sim::{Faults, Options};
 use feederwide_testnode::logbook;
 use nodes::can_inject;
 use orchestrator::Orchestrator;
+use std::borrow::Cow;
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
@@ -40,6 +42,7 @@ const BENCH_THREADS: usize = 8;
 /// A case divided among processes on this machine. Each is this very program, as `feederwide node`.
 pub struct Run<'a> {
     division: Division<'a>,
+    true_case: Cow<'a, Case>,
     options: Options,
     scheduled_faults: Vec<ScheduledFault>,
 }
@@ -60,7 +63,7 @@ pub struct Summary {
 }
 
 impl<'a> Run<'a> {
-    /// Takes a simulation's options, with a process for each machine, but has no weather, meters or register steps.
+    /// Takes a simulation's options, with a process for each machine, but has no weather, meters on lines or register steps.
     /// Random faults are cut down to what real processes can suffer.
     ///
     /// Each run draws its own addresses, so that several can share a machine.
@@ -80,7 +83,7 @@ impl<'a> Run<'a> {
                 "kill, pause, cut, loss, forecast, unreachable, site_dead, site_cut_off and power_cut";
             bail!("fault {} of the script: `run` has {kinds}, and the other kinds are for `sim`", index + 1);
         }
-        Ok(Self { division, options, scheduled_faults })
+        Ok(Self { division, true_case: options.true_case(case), options, scheduled_faults })
     }
 
     /// The hosts, and the buses of each.
@@ -101,7 +104,7 @@ impl<'a> Run<'a> {
         let summary = runtime.block_on(self.orchestrate(&dir, say));
         drop(runtime);
         let plant = Logbooks::read(std::slice::from_ref(&dir))
-            .and_then(|all| all.with_power_cuts(self.options.power_cuts(case)?).merge(case, out));
+            .and_then(|all| all.with_power_cuts(self.options.power_cuts(case)?).merge(&self.true_case, out));
         self.options.write_into(case, out)?;
         let summary = summary.and_then(|summary| Ok(Summary { plant: plant?, ..summary }))?;
         let allowances = allowances(&self.division, &self.options, &self.scheduled_faults);

@@ -3,6 +3,7 @@
 use super::meters::Meters;
 use super::nodes::Nodes;
 use super::progress::{Progress, ProgressTracker};
+use super::sensing::Sensing;
 use super::step_queue::{Step, StepQueue};
 use super::tail::Tail;
 use super::{Run, Summary, usage};
@@ -48,6 +49,7 @@ pub(super) struct Orchestrator<'a> {
     lead_in: Option<LeadIn>,
     tracker: ProgressTracker<'a>,
     meters: Meters<'a>,
+    sensing: Option<Sensing<'a>>,
     deliveries: JoinSet<Result<()>>,
     /// The newest session that is due, and when it is too late to deliver its forecast.
     current: Option<(Session, Instant)>,
@@ -78,6 +80,7 @@ impl<'a> Orchestrator<'a> {
             lead_in: run.options.lead_in(case)?,
             tracker: ProgressTracker::new(case.network()),
             meters: Meters::new(case, Logbook::open(dir, "meters", Vec::new())?),
+            sensing: run.options.sensors(case).map(|sensors| Sensing::new(&run.true_case, sensors)),
             deliveries: JoinSet::new(),
             current: None,
             issued: BTreeMap::new(),
@@ -183,6 +186,7 @@ impl<'a> Orchestrator<'a> {
         match step {
             Step::Forecast(session) => {
                 self.meters.read(session);
+                self.sensing.iter_mut().for_each(|sensing| sensing.begin(session));
                 self.current = Some((session, Instant::now() + DEADLINE));
                 (0..self.node_count()).for_each(|node| self.deliver_current(node));
                 // The first session has no period before it, so its provisional forecast comes at the last moment.
@@ -274,9 +278,11 @@ impl<'a> Orchestrator<'a> {
         while let Some(delivery) = self.deliveries.try_join_next() {
             delivery??;
         }
+        self.sensing.iter_mut().for_each(|sensing| sensing.show(&self.gateway));
         for (index, tail) in self.tails.iter_mut().enumerate() {
             for entry in tail.news()? {
                 self.meters.take(&entry);
+                self.sensing.iter_mut().for_each(|sensing| sensing.take(&entry));
                 if let Some(completed) = self.tracker.take(&entry) {
                     (self.say)(&completed.to_string());
                 }

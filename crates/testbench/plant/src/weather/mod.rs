@@ -83,12 +83,8 @@ impl<'a> Weather<'a> {
         let common = 1.0 + sampler.pick(&[-1.0, 1.0]) * IMPEDANCE_ERRORS.0;
         case.clone().with_each_bus(|spec| {
             let factor = common * sampler.factor(IMPEDANCE_ERRORS.1);
-            if let Some(phases) = &mut spec.phases {
-                phases.impedance.scale_mut(factor);
-            }
-            if let Some((_, line)) = &mut spec.feed {
-                (line.r_pu, line.x_pu) = (factor * line.r_pu, factor * line.x_pu);
-            } else {
+            crate::truth::scale_impedance(spec, factor);
+            if spec.feed.is_none() {
                 spec.v_max_pu += SOURCE_ERROR_PU * sampler.normal();
                 spec.v_min_pu = spec.v_max_pu;
             }

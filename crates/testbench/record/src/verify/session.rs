@@ -40,6 +40,7 @@ pub fn judge(
     let whole = Problem::new(history.case.network(), history.tree, &real);
     let buses = own.provisional.iter().map(|bus| history.tree.buses.start + bus);
     let mut assumed = Conditions { positions, ..history.case.conditions_assuming(session, buses) };
+    assumed.corrections.clone_from(&own.corrections);
     for order in allowances.orders() {
         super::orders::pose(history, session, order, faults, &mut assumed);
     }

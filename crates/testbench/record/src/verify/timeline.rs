@@ -2,11 +2,11 @@
 
 use super::{Breach, NEVER, Promise};
 use crate::{
-    AssumedRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, RecordedRange, Row,
-    SetpointRow,
+    AssumedRow, CorrectionRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow,
+    RecordedRange, Row, SetpointRow,
 };
 use feederwide_grid::{Case, Tree};
-use feederwide_model::{BusId, DeviceId, HostId, Position, Session, Setpoint, Violation};
+use feederwide_model::{BusId, Correction, DeviceId, HostId, Position, Session, Setpoint, Violation};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -94,6 +94,8 @@ pub struct SessionHistory {
     pub ranges: BTreeMap<usize, RecordedRange>,
     /// The buses that solved on their provisional forecasts, likewise.
     pub provisional: BTreeSet<usize>,
+    /// How measurements had corrected the buses' models, by the network's indices.
+    pub corrections: BTreeMap<usize, Correction>,
     /// The limits that its buses declared to be exceeded, worst first.
     pub exceeded: BTreeSet<Violation>,
     /// Those that they declared to be exposed to the ranges.
@@ -226,6 +228,21 @@ impl<'a> Timeline<'a> {
             Row::Exposed(ExceededRow { session, violation }) => {
                 let (history, _) = self.find_bus(violation.bus)?;
                 history.sessions.entry(session).or_default().exposed.insert(violation);
+            }
+            Row::Correction(CorrectionRow { session, bus: id, correction }) => {
+                let (history, bus) = self.find_bus(id)?;
+                if bus == 0 || !correction.is_bounded() {
+                    return Err(format!(
+                        "bus {id} cannot have such a correction: a source has none, and no part is beyond {}",
+                        Correction::MOST
+                    ));
+                }
+                history
+                    .sessions
+                    .entry(session)
+                    .or_default()
+                    .corrections
+                    .insert(history.tree.buses.start + bus, correction);
             }
             Row::Position(row) => self.add_position(row)?,
             Row::Charge(_) | Row::Votes(_) => {}

@@ -104,8 +104,8 @@ fn too_wide(
         };
         let shown = shown.iter().filter(|it| it.device == device.id && it.at_s <= span_s.end);
         possible.extend(shown.clone().map(|it| believed(device, forecast, it.mw)));
-        // The meter has shown no reactive power beside that, and a range has one such offset from a fixed power factor.
-        let offsets = shown.filter_map(|it| Some(-device.q_per_p? * it.mw));
+        // A range has one offset of the reactive power that the meter has shown, from that of any fixed power factor.
+        let offsets = shown.map(|it| it.mvar - device.q_per_p.unwrap_or(0.0) * it.mw).filter(|&q| q != 0.0);
         let offset = |q| possible.iter().map(move |at| Power { q: at.q + q, ..*at });
         possible.extend(Vec::from_iter(offsets.flat_map(offset)));
         is_within(&judged_points(claimed.of(device)), &possible, DEVICE_MW + STEP_SHARE * device.s_max_mva)

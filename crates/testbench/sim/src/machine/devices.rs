@@ -127,7 +127,7 @@ impl Machine {
         for bus in &mut self.buses {
             let Some(Equipment { devices, .. }) = &mut bus.equipment else { continue };
             for (device, index) in devices.iter_mut().zip(case.network().devices_at(bus.index)) {
-                device.terminals = readings.devices[index];
+                device.terminals = readings.shown(case, index);
             }
             let Some(measurement) = readings.buses[bus.index] else { continue };
             let hosts = self.atlas.candidates[&bus.id].iter();

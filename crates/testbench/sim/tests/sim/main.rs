@@ -8,6 +8,7 @@ mod blocks;
 mod calm;
 mod changeover;
 mod client_mistakes;
+mod corrections;
 mod cost;
 mod curves;
 mod dark;

@@ -81,6 +81,8 @@ pub struct Conditions {
     pub jump_factors: BTreeMap<usize, f64>,
     /// By bus index, what is asked of the real power that arrives.
     pub flow_limits: BTreeMap<usize, FlowLimit>,
+    /// By bus index, how measurements have corrected the model. No forecast says so: the buses find it out.
+    pub corrections: BTreeMap<usize, feederwide_model::Correction>,
     /// What devices inject while nothing controls them. Only studies read it.
     pub own_powers: BTreeMap<DeviceId, OwnPower>,
 }

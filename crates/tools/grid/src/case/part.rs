@@ -18,6 +18,7 @@ impl Case {
             positions: all.positions.clone(),
             jump_factors: renumbered(&all.jump_factors, buses),
             flow_limits: renumbered(&all.flow_limits, buses),
+            corrections: renumbered(&all.corrections, buses),
             own_powers: all.own_powers.clone(),
             ..*all
         };

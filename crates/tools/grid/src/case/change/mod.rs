@@ -4,6 +4,7 @@ mod names;
 mod refeed;
 mod room;
 mod sheet;
+mod wiring;
 
 pub use names::Names;
 pub use sheet::Fields;
@@ -34,6 +35,10 @@ const LINE_LIMITS: [&str; 3] = ["i_margin_share", "i_margin_price", "i_excess_pr
 /// What to do to a case. The steps are taken in the order of these fields.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Change {
+    /// Buses that are fed from one phase, each with the phase of its parent that it is really on.
+    pub phases: Vec<(BusId, u8)>,
+    /// Buses, each with a factor on the ratio of its branch.
+    pub taps: Vec<(BusId, f64)>,
     /// Switches to open.
     pub open: Vec<u64>,
     /// Switches to close.
@@ -93,6 +98,7 @@ impl Change {
         let moves_shunts =
             self.open.len() + self.close.len() + self.add_buses.len() + self.remove_buses.len() > 0;
         files.unrate_reactances();
+        wiring::correct(&mut files.buses, &whole, &self.phases, &self.taps).map_err(refuse)?;
         if moves_shunts {
             room::remove(&mut files.buses, &files.switches).map_err(refuse)?;
         }
