@@ -2,7 +2,7 @@
 
 A device holds only what its bus has voted for in some commit. So a standby needs no more than an unbroken chain of commits, and each vote now names the one that it follows.
 The chain begins at [the session that the publisher calls the first](winning-back.md#a-new-fleet). That costs no message and no wait, and shows no machine anything that it did not see before.
-A regulator or capacitor that has never been read still fails its tree, and so can one very weak service with the setpoints that it really holds.
+A regulator or capacitor that had never been read still failed its tree, and so could one very weak service, until [those were proved too](too-wide.md).
 
 ## The problem
 

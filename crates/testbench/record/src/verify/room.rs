@@ -9,7 +9,7 @@ use crate::RecordedRange;
 use feederwide_central as central;
 use feederwide_grid::{LegExtremes, Problem, Room};
 use feederwide_model::{BusId, FlowLimit, InjectionRange, Limit, Power, Reach, Violation, tolerance};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A vote's estimate of the room that it leaves may be off by so many tolerances.
 const ESTIMATE_TOLERANCES: f64 = 2.0;
@@ -22,6 +22,9 @@ const SLACKS: [f64; 3] = [0.02, 0.2, 0.6];
 const LOOSE_SHARE: f64 = 0.5;
 /// ...and this much more of it for each pu of its voltage's width.
 const LOOSE_SHARE_PER_PU: f64 = 12.0;
+/// A vote's region of voltages may reach this much further, and so many times the width.
+const REGION_PU: f64 = 0.12;
+const REGION_WIDTHS: f64 = 2.0;
 
 /// Other setpoints are sought for a line that the ranges can take this share beyond its rating.
 const NEEDLESS_SHARE: f64 = 0.1;
@@ -223,8 +226,22 @@ impl<'a> Enclosure<'a> {
         })
     }
 
-    /// One of the `exposed` limits that the ranges cannot take nearly as far as is declared.
-    pub fn overstated(&self, exposed: impl IntoIterator<Item = Violation>) -> Option<Violation> {
+    /// For each bus, the ratings and the loads at and beyond it.
+    fn sizes_mva(&self) -> Vec<f64> {
+        let mut sizes = Vec::from_iter(self.problem.loads().iter().map(|load| load.p.hypot(load.q)));
+        self.problem.devices().for_each(|(bus, device, _)| sizes[bus] += device.s_max_mva);
+        self.problem.lines().rev().for_each(|(bus, parent, _)| sizes[parent] += sizes[bus]);
+        sizes
+    }
+
+    /// One of the `exposed` limits that the ranges cannot take nearly as far as is declared. The marks of buses that are
+    /// `unnarrowed` may cover their votes' whole regions.
+    pub fn overstated(
+        &self,
+        exposed: impl IntoIterator<Item = Violation>,
+        unnarrowed: &BTreeSet<BusId>,
+    ) -> Option<Violation> {
+        let sizes_mva = self.sizes_mva();
         let places = BTreeMap::from_iter(self.problem.sites().iter().map(|site| site.bus).zip(0..));
         exposed.into_iter().filter(|mark| self.widths_pu[places[&mark.bus]].is_finite()).find(|declared| {
             let (bus, kind) = (places[&declared.bus], declared.limit);
@@ -239,8 +256,14 @@ impl<'a> Enclosure<'a> {
                 f64::INFINITY
             });
             let residual = tolerance::RESIDUAL_PU / tolerance::VOLTAGE_PU * kind.tolerance();
+            let of_region = match kind {
+                _ if !unnarrowed.contains(&declared.bus) => 0.0,
+                Limit::Current => sizes_mva[bus],
+                _ => REGION_PU + REGION_WIDTHS * widest_pu,
+            };
             self.buses[bus].iter().all(|LegExtremes { worst, width, .. }| {
-                let loosely = (LOOSE_SHARE + LOOSE_SHARE_PER_PU * widest_pu) * width[kind as usize];
+                let loosely =
+                    of_region + (LOOSE_SHARE + LOOSE_SHARE_PER_PU * widest_pu) * width[kind as usize];
                 excess > kind.excess(cost.limit.at, worst[kind as usize] + kind.sign() * loosely) + residual
             })
         })

@@ -295,9 +295,8 @@ impl SessionCheck<'_> {
             return None;
         }
         let unnarrowed = marks::unnarrowed(self.history, self.session, start_s + DEADLINE_S);
-        let narrowed =
-            Vec::from_iter(self.own.exposed.iter().copied().filter(|mark| !unnarrowed.contains(&mark.bus)));
-        if !self.own.has_ranges() && !narrowed.is_empty() {
+        let has_narrowed = self.own.exposed.iter().any(|mark| !unnarrowed.contains(&mark.bus));
+        if !self.own.has_ranges() && has_narrowed {
             self.breach(
                 Promise::Converged,
                 "limits are declared to be exposed, although no device was left out",
@@ -305,7 +304,7 @@ impl SessionCheck<'_> {
         }
         let enclosure =
             Enclosure::new(self.own, as_given, &powers(&self.committed_setpoints().ok()?), |_| true)?;
-        let declared = enclosure.overstated(narrowed)?;
+        let declared = enclosure.overstated(self.own.exposed.iter().copied(), &unnarrowed)?;
         self.breach(
             Promise::Converged,
             format!("it declares that {declared:#}, which no left-out device comes near"),

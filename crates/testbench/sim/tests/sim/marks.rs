@@ -3,8 +3,8 @@
 use crate::{at_bus, passed, script, sunny, verdicts, with_script};
 use feederwide_channel::LinkLayout;
 use feederwide_grid::Case;
-use feederwide_model::Violation;
-use feederwide_record::Record;
+use feederwide_model::{Limit, Violation};
+use feederwide_record::{ExceededRow, Record, verify};
 use feederwide_sim::Verdict::Applied;
 use feederwide_sim::{Options, Trial};
 
@@ -50,9 +50,20 @@ fn a_restart_between_vote_and_commit_leaves_marks_that_are_wide_but_true() {
         )
     };
     let decided_s = passed(&case, &with_silent_devices("")).summary.sessions[1].decided_s.unwrap();
-    let Trial { summary, record, .. } = passed(&case, &with_silent_devices(&stop(decided_s + 0.02)));
+    let options = with_silent_devices(&stop(decided_s + 0.02));
+    let Trial { summary, mut record, .. } = passed(&case, &options);
     assert_eq!(verdicts(&summary.sessions), [Applied; 3]);
     assert!(marks(&record).len() > narrowed.len(), "{:?}", marks(&record));
+
+    let is_wide = |row: &&mut ExceededRow| {
+        row.session.0 == 2
+            && row.violation.limit == Limit::VoltageHigh
+            && row.violation.bus != case.sites()[centre].bus
+    };
+    let wide = &mut record.exposed.iter_mut().find(is_wide).unwrap().violation;
+    *wide = Violation::new(wide.bus, wide.limit, 0.9);
+    let breaches = verify(&case, &record, &summary.allowances(&options)).unwrap().breaches;
+    assert!(breaches.iter().any(|one| one.detail.contains("no left-out device comes near")), "{breaches:?}");
 }
 
 /// A bus that restarts afterwards finds them in the record of its commit.
