@@ -167,3 +167,56 @@ impl Shedding {
         self.overload.filter(|overload| now < overload.expires)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{DeviceId, Power};
+
+    /// How far the voltage still goes over its bound after a minute, if the inverter's whole rating moves it by `reach_pu`.
+    /// It is proved at half its rating, and has sun for more.
+    fn lasting_excess_pu(reach_pu: f64) -> f64 {
+        let device =
+            Device { control: ControlMode::Curve, ..Device::new(DeviceId(0), DeviceKind::Solar, 1.0) };
+        let leeway = Some(Leeway { most_mw: 1.0, proved_pu: [0.95, 1.05] });
+        let mut shedding = Shedding { leeway, ..Shedding::new(&device) };
+        let told = Setpoint { cap: Some(0.6), ..Power { p: 0.5, q: 0.0 }.into() };
+        let excesses_pu = (1..60).map(|step| {
+            let p = shedding.power(0.6, None).unwrap_or(0.6);
+            let excess_pu = reach_pu * (p - 0.5);
+            let measured = Terminals { power: Power { p, q: 0.0 }, v_pu: Some(1.05 + excess_pu) };
+            shedding.step(
+                told,
+                Capability::default(),
+                Some(measured),
+                Instant::default() + step * LONGEST_STEP,
+            );
+            excess_pu
+        });
+        excesses_pu.skip(30).fold(0.0, f64::max)
+    }
+
+    #[test]
+    fn it_settles_at_the_bound() {
+        assert!(lasting_excess_pu(0.1) < tolerance::VOLTAGE_PU);
+    }
+
+    #[test]
+    #[should_panic(expected = "it swings")]
+    fn known_issue_it_swings_behind_a_very_weak_line() {
+        assert!(lasting_excess_pu(0.4) < tolerance::VOLTAGE_PU, "it swings");
+    }
+
+    #[test]
+    fn it_comes_back_from_a_cap_in_steps() {
+        let device =
+            Device { control: ControlMode::Curve, ..Device::new(DeviceId(0), DeviceKind::Solar, 1.0) };
+        let (mut shedding, told) = (Shedding::new(&device), Setpoint::from(Power { p: 0.5, q: 0.0 }));
+        shedding.come_back_from(0.2, Instant::default());
+        let powers = [1, 2, 3].map(|step| {
+            shedding.step(told, Capability::default(), None, Instant::default() + step * LONGEST_STEP);
+            shedding.power(0.5, None).map(|mw| (100.0 * mw).round())
+        });
+        assert_eq!(powers, [Some(32.0), Some(44.0), None]);
+    }
+}
