@@ -201,3 +201,38 @@ So no one build has had them all, and the other 5,930 may hold new failures. We 
 
 [The other rows](../docs/known-issues.md#seeds-of-the-sweep) with these seeds are read from their shrunk faults and events, and were not followed in the code. Of the wide ranges we shrank eight.
 One kind of those is beyond any design: a tree that restarts as a whole, with a session open, sees just what it would if all its disks were old and a forgotten commit had given the device any setpoint. The check still fails it, since we could not tell that kind from the rest in time.
+
+## 2,750 further seeds
+Of those from 7900000000 with `--mixed`, 14 failed on the build before [these mends](winning-back.md). None lost data, or broke a limit under a whole commit.
+
+| seeds | the cause |
+| --- | --- |
+| 7900000631 | The check's. A client took its setpoint in place, three hosts then died, and the regulator stayed. The check took the order to overwrite for an apply in time, although no bus next to it ever applied. Moving the steppers with that order would still be better. |
+| 7900001484 | The check's. A device was released after its bus's order to overwrite, which hid that release. |
+| 7900000634, 736, 930, 1007, 1750, 2360, 2696 | Too wide a range. In 736 a host has woken 1.4 s before the session, and its client has yet to poll. The others are not traced, and the last two pass now. |
+| 7900001373, 1962, 2172, 2341 | The calm last session fails: for a modem's queue, twice unconverged on an unbalanced feeder with loads that depend on the voltage, and once for a client's range. They are not traced. |
+| 7900002375 | A release with no newer commit. It passes now, untraced. |
+
+Seed 7900002862 has a device fall back with no fault that the check can name, after 18 faults. It is not traced.
+
+`kept::two_copies::a_former_copy_beside_an_old_disk…` passes by its timing alone: 23 of 40 other seeds of its script take the former copy's iterate, which is a known issue. One more byte in a message turned it red.
+
+## Seeds of the known issues
+`feederwide sweep --seeds 1 --from SEED` has shown each, and those from 6100000000 on need `--mixed`. A change of timing can hide one.
+
+| seed | what the check finds |
+| --- | --- |
+| 6100006979, and 8200000553 with some timings | A committed session is reported as `failed` **(wrong answer)**. A host loses its disk and boots with a clock that is a minute behind, while the other host's buses are switched out. |
+| 5243 with `--strained` | An unproved commit costs 30% over the fallbacks **(wrong answer)**. |
+| 1300600126 with `--orders --untimed --caps --device-request-ms 20` | A silent `untimed` device is entered at another bus, and stays where it was. Its former neighbours stop waiting for it, which breaks promise 2. Hand it back before you move it. |
+| 671034535 | A neighbour with an old disk takes an iterate of a replaced host that still runs, and knows of no successor. |
+| 643000040 with `--unbalanced --strained --bare`; 6100005980 | A calm session fails, since its cost is not proved. |
+| 471009157, 57002641 | Devices are released with no new commit: beside a second copy, or after a pause throughout a switch. |
+| 2340000309 with `--mixed --bounds --orders --further-orders`, and probably 6100007511 | A setpoint that equals the device's parking ends with the order, while the host has no lease. |
+| 71001079 with `--modems --upgrades --sites --layout real`; 8800000137, 9940000228 | Behind slow modems, the calm last session fails, probably for [a queue that is not seen](../docs/known-issues.md#slow-modems). |
+| 6100002598; 9950000089 with `--curves --caps --meters --device-request-ms 200`, and without `--mixed` | A device's timer runs out in a changeover, while its host's only witness is dead. |
+| 471003797, 671008169, 671031022, 671004367, 1300101106, 3100002368 | A bus that has not voted reports `in_doubt`, after a clock has stood still or been ahead. |
+| 671001919, 6100005845, and 57104357 with `--failover` | The same, around a switch. |
+| 2332000118 with `--bounds --curves --caps --orders` | The same, beside a second copy whose clock stands still. |
+| 74000000 with `--upgrades --layout real` | The same, at a second copy of a paused host, while the other host loses its disk. It is not traced. |
+| 57005222, 6100005058, and 473001161 with `--sites --failover --layout real` | No bus logs a session. Only two hosts are up, and one's clock is behind. Or the only host that got the forecast loses its disk while it is still joining. |

@@ -48,7 +48,8 @@ As the tree was joined, the stamp and the new tree came over one lane, and the c
 | design | verdict |
 | --- | --- |
 | A wiped bus's stamp names its tree, until a second clock has vouched for it | Seeds 74 and 136 still failed. Their disks were damaged and not empty, so the bus had older votes, and counted as sound. Its byte also moved the timing of every test on slow links |
-| In a changed network, a lone clock with no survivor vouches for nothing to others, nor for another tree's session, whatever the disk | Chosen. It changes no message, so it also protects a neighbour of 0.4.0 |
+| In a changed network, a lone clock with no survivor vouches for nothing to others, whatever the disk | Seeds 41, 152 and 213 still failed. The bus had proved to itself, while parted, that it had not voted. Its new neighbours then told it the session's age, which kept that proof from being withdrawn |
+| The same, and a session that it has had in another tree is never ruled out by its stamp | Chosen. It changes no message, so it also protects a neighbour of 0.4.0. Such a bus reports doubt where it reported a true failure |
 
 ## A stopped clock that no link shows
 Its test passed with its 100 seeds, and failed with 3 of the next 300. We had [put that down](two-runs.md#what-the-last-row-leaves-open) to stamps that are moved without need.
@@ -67,6 +68,7 @@ The check now gives a curve its 60 s after a lifting too. The peak was the real 
 
 A flat curve under the cap would end the lag, but would go on absorbing at a low voltage. It was not built.
 The 0.032 pu are another bug. This inverter's rating moves its voltage by 0.41 pu, and shedding is tuned for 0.15, so it swings every 6.5 s for as long as the sun lasts.
+Its gain could follow the last step's effect on the voltage. That was not built, since clouds would disturb the estimate, and it needs the runs of [the weather](weather.md).
 
 ## Removals, first tables and the history
 - **A removed inverter** must be handed back first, as an `untimed` one. Its host could do that at the reload, but not after a restart, when its address is gone. And a device that is only being moved should keep its cap.

@@ -71,17 +71,13 @@ impl<P: Payload> Agreement<P> {
 
     fn date_session(&mut self, now: Instant) {
         self.open_sessions.date(self.calendar);
-        let is_fresh = |&(session, issued): &(SessionId, UnixTime)| {
-            self.forecasts.real.contains(session)
-                && self.calendar.is_fresh(issued, now)
-                && !self.has_other_trees_clocks()
-        };
-        let issued =
-            self.open_sessions.issued(self.session).filter(|&issued| is_fresh(&(self.session, issued)));
+        let counts =
+            |&(session, _): &_| self.forecasts.real.contains(session) && !self.has_other_trees_clocks();
+        let fresh = || self.open_sessions.fresh(self.calendar, now).filter(counts);
+        let issued = fresh().find(|&(session, _)| session == self.session).map(|(_, issued)| issued);
         // Older ones count too, or it would matter whether the clocks were compared before the next forecast came.
         if self.calendar.first_fresh.is_none() && issued.is_some() {
-            let fresh = self.open_sessions.times_of_issue().filter(is_fresh);
-            self.calendar.first_fresh = fresh.map(|(_, issued)| issued).min();
+            self.calendar.first_fresh = fresh().map(|(_, issued)| issued).min();
         }
         if let Some(start) = issued.and_then(|issued| self.calendar.date(issued)) {
             self.inherit_start(start.min(self.heard_at));

@@ -161,7 +161,8 @@ impl<O: Copy> Entry<O> {
         &Known { past, calendar, answered, .. }: &Known<O>,
         issued: Option<UnixTime>,
     ) {
-        let is_fresh = issued.is_some_and(|issued| calendar.is_fresh(issued, now));
+        self.review_clocks(past, calendar);
+        let is_fresh = issued.is_some_and(|issued| self.is_fresh(calendar, issued, now));
         let is_undecided =
             past.undecided.zip(past.membership.whole_view()).is_some_and(|((informant, above), view)| {
                 let is_recalled =
@@ -169,7 +170,8 @@ impl<O: Copy> Entry<O> {
                 is_recalled && self.origin.trees.contains(&informant.tree) && self.is_for_other_buses(view)
             });
         self.origin.is_first_hand |= is_undecided;
-        let is_ruled_out = is_undecided || past.rules_out_a_vote(self.session, issued, is_fresh);
+        let is_ruled_out = is_undecided
+            || (past.rules_out_a_vote(self.session, issued, is_fresh) && !self.origin.is_undatable);
         // An old bundle can cut buses off from those that do know. Once it is too late anyway, they wait for the rest.
         // They may be too few to outvote a wrong clock, so their own must say so too.
         let is_timely =

@@ -101,9 +101,11 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.iter().find(|entry| entry.session == session)?.issued
     }
 
-    /// All those that are known.
-    pub fn times_of_issue(&self) -> impl Iterator<Item = (SessionId, UnixTime)> {
-        self.entries.iter().filter_map(|entry| Some((entry.session, entry.issued?)))
+    /// Those that are known to have been issued after the boot, each with that time.
+    pub fn fresh(&self, calendar: Calendar, now: Instant) -> impl Iterator<Item = (SessionId, UnixTime)> {
+        self.entries.iter().filter_map(move |entry| {
+            Some((entry.session, entry.issued.filter(|&issued| entry.is_fresh(calendar, issued, now))?))
+        })
     }
 
     /// Notes a vote. Returns whether the session's forecast must be put on record first.

@@ -22,6 +22,9 @@ pub(super) struct Origin {
     pub is_first_hand: bool,
     /// Whether all that speaks against a commit may be the word of another tree.
     pub is_second_hand: bool,
+    /// Whether the bus has had it in another tree, with one clock and no survivor. If that clock is behind, a session that
+    /// the bus has voted in looks newer than its boot, and still does for a moment once the trees are joined.
+    pub is_undatable: bool,
     /// A tree that the forecast names, and that has failed the session.
     pub failed_in: Option<Fingerprint>,
     /// For a bus with neither its disk nor the forecast: the version that it first heard of.
@@ -57,6 +60,17 @@ impl<O: Copy> Entry<O> {
         past.membership.whole_view().is_none_or(|view| self.is_for_other_buses(view))
     }
 
+    pub fn review_clocks(&mut self, past: &Past, calendar: Calendar) {
+        let is_alone = calendar.is_lone && past.is_revised() && !past.recovery.has_survivor();
+        self.origin.is_undatable |=
+            is_alone && self.has_forecast() && past.membership.whole_view().is_some() && self.is_away(past);
+    }
+
+    /// Whether it is known to have been `issued` after the boot.
+    pub fn is_fresh(&self, calendar: Calendar, issued: UnixTime, now: Instant) -> bool {
+        calendar.is_fresh(issued, now) && !self.origin.is_undatable
+    }
+
     /// Whether the bus has come up in the session's own tree, whose clocks have then stamped its boot. Without the
     /// forecast it goes by the last commit or vote.
     fn is_at_home(&self, past: &Past) -> bool {
@@ -83,10 +97,7 @@ impl<O: Copy> Entry<O> {
 
     /// Finds out whether another tree may have committed the session. Returns whether that cannot be told yet.
     pub fn review_tree(&mut self, now: Instant, past: &Past, calendar: Calendar, issued: UnixTime) -> bool {
-        // One clock that is behind, and a disk that is old, would make a forecast that it has voted on look new.
-        let is_unsure =
-            calendar.is_lone && past.is_revised() && !past.recovery.has_survivor() && self.is_away(past);
-        let is_fresh = calendar.is_fresh(issued, now) && !is_unsure;
+        let is_fresh = self.is_fresh(calendar, issued, now);
         // If all the clocks are behind, it still shows in when the neighbours knew of the session. They tell of that as the
         // bus catches up. A session that it hears of later only seems so old if its monotonic clock has stood still.
         let may_be_older = calendar.is_near_boot(issued)

@@ -276,8 +276,7 @@ fn it_reports_no_failure_of_a_session_that_it_has_been_told_is_committed() {
 
 /// About one seed in 80 has the timing for it.
 #[test]
-#[should_panic(expected = "reported a committed session as failed")]
-fn known_issue_it_reports_that_failure_if_it_has_not_been_told_yet() {
+fn nor_if_its_tree_is_joined_before_the_clocks_are_compared() {
     for seed in 0..600 {
         let (case, options) = wiped_while_parted(seed);
         crate::checked(&case, &options);
