@@ -114,7 +114,7 @@ Each feature had its own switch, and few were ever combined. `--mixed` draws the
 | about 2,860 from 2100000000, cut short | 141, of which 119 had untimed polling clients |
 | 1,500 from 2100003000, without that pair | 13 |
 
-[The known issues](../docs/known-issues.md#seeds-of-the-sweep) list them by kind. Only 2100000614 was traced: the new check of excursions took a parked device for one at its setpoint.
+[The last section](#seeds-of-the-known-issues) lists them by kind. Only 2100000614 was traced: the new check of excursions took a parked device for one at its setpoint.
 
 ### Those seeds, traced
 | seeds | the guess | the cause |
@@ -199,7 +199,7 @@ So no one build has had them all, and the other 5,930 may hold new failures. We 
 | 6100002598 | Open. The centre dies at its commit, and with it the other host's lease. Only a reload just after the release makes the record show the lapsed timer. |
 | 6100004726 | The check's. It allows 1 s for a release to be confirmed, and a client needs a poll. We did not widen it, since a record does not say how often clients poll. |
 
-[The other rows](../docs/known-issues.md#seeds-of-the-sweep) with these seeds are read from their shrunk faults and events, and were not followed in the code. Of the wide ranges we shrank eight.
+[The other rows](#seeds-of-the-known-issues) with these seeds are read from their shrunk faults and events, and were not followed in the code. Of the wide ranges we shrank eight.
 One kind of those is beyond any design: a tree that restarts as a whole, with a session open, sees just what it would if all its disks were old and a forgotten commit had given the device any setpoint. The check still fails it, since we could not tell that kind from the rest in time.
 
 ## 2,750 further seeds
