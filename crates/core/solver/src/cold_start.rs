@@ -57,10 +57,6 @@ impl ColdStart {
         was_soft
     }
 
-    pub fn begin_again(&mut self) {
-        self.age_s = 0.0;
-    }
-
     pub fn widening(&self) -> f64 {
         if self.age_s < self.duration_s { FIRST_WIDENING * (1.0 - self.age_s / self.duration_s) } else { 0.0 }
     }

@@ -1,6 +1,6 @@
 //! Carries out what the [strategy](crate::strategy) decides.
 
-use super::{Iteration, Stepping};
+use super::Iteration;
 use crate::pace::Urgency;
 use crate::steppers::Steering;
 use crate::strategy::{Remedy, Situation, Strategy, TimeLeft};
@@ -54,7 +54,6 @@ impl Iteration {
     fn situation<'a>(&self, site: &'a Site) -> Situation<'a> {
         Situation {
             site,
-            is_swept: self.stepping != Stepping::Alone,
             has_ranges: self.has_ranges(),
             names_ranges: self.names_ranges(site),
             time_scale: self.time_scale,
@@ -67,7 +66,6 @@ impl Iteration {
             Remedy::NarrowEdges | Remedy::ReviewRanges { is_late: false } => {}
             Remedy::StopWaiting | Remedy::HoldRoom => {}
             Remedy::ResetMultipliers => self.solver.reset_multipliers(),
-            Remedy::SoftenLimits => self.solver.soften_limits(),
             Remedy::ReviewRanges { is_late: true } => self.keep_to_parts(site),
         }
         self.needs_step = true;

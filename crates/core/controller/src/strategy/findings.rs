@@ -136,8 +136,7 @@ mod tests {
     #[test]
     fn a_deep_tree_that_has_found_no_bound_begins_its_next_session_with_the_next_way() {
         let (site, start) = (Site::new(BusId(1)), Instant::default());
-        let situation =
-            Situation { site: &site, is_swept: false, has_ranges: false, names_ranges: false, time_scale: 1 };
+        let situation = Situation { site: &site, has_ranges: false, names_ranges: false, time_scale: 1 };
         let mut strategy = Strategy { takes_advice: true, ..Strategy::new(start) };
         strategy.time.is_deep = true;
         let safe =
@@ -154,8 +153,7 @@ mod tests {
     #[test]
     fn a_region_that_stays_too_narrow_widens_only_its_branch_also_in_the_next_session() {
         let (site, start) = (Site::new(BusId(1)), Instant::default());
-        let situation =
-            Situation { site: &site, is_swept: false, has_ranges: true, names_ranges: true, time_scale: 1 };
+        let situation = Situation { site: &site, has_ranges: true, names_ranges: true, time_scale: 1 };
         let mut strategy = Strategy { takes_advice: true, ..Strategy::new(start) };
         let finding = Some(Finding::RegionLeft { cramped: vec![Some(1)] });
         strategy.set_failing(Failing { finding, has_ranges: true }, situation, start);

@@ -22,8 +22,7 @@ use guesses::Attempt;
 use ladder::Ladder;
 use std::time::Duration;
 use timetable::{
-    DEEP_STRAINED_PREMIUM, INSISTING, RANGE_PATIENCE, REVIEWS, SECOND_TRY, SETTLING, STEP_PATIENCE, SWEPT_BY,
-    SWEPT_CROSSINGS, THIRD_TRY,
+    DEEP_STRAINED_PREMIUM, INSISTING, RANGE_PATIENCE, REVIEWS, SECOND_TRY, SETTLING, STEP_PATIENCE, THIRD_TRY,
 };
 
 /// A remedy costs some of the bound, or time. So one is given up after it has proved so many sessions in a row.
@@ -40,8 +39,6 @@ pub(crate) enum Remedy {
     /// At rest, one limit can bear all of the multiplier, and there may be no lower bound at such uneven prices.
     /// While the multipliers rise, all the limits that are near share it.
     ResetMultipliers,
-    /// Sweeps of a balanced block can come to rest in the same way. Soft limits share the multiplier.
-    SoftenLimits,
     /// The next of the [`REVIEWS`]. A [`LATE`] one also turns to one part of each battery with two rates.
     ReviewRanges { is_late: bool },
     /// Too little time is left for a vote to [wait for answers](Strategy::waits_for_answers).
@@ -54,8 +51,6 @@ pub(crate) enum Remedy {
 #[derive(Clone, Copy)]
 pub(crate) struct Situation<'a> {
     pub site: &'a Site,
-    /// Whether it is stepped in a block.
-    pub is_swept: bool,
     /// Whether ranges or half circles bear on it.
     pub has_ranges: bool,
     /// Whether its votes name all ranges, and so wait for a round trip even if none is withdrawn.
@@ -91,7 +86,6 @@ pub(crate) struct Strategy {
 struct Tried {
     has_narrowed: bool,
     resets: usize,
-    has_softened: bool,
     has_stopped_waiting: bool,
     holds_room: bool,
     /// Whether it is over, and the next is being rehearsed.
@@ -154,7 +148,6 @@ impl Strategy {
         match remedy {
             Remedy::NarrowEdges => self.tried.has_narrowed = true,
             Remedy::ResetMultipliers => self.tried.resets += 1,
-            Remedy::SoftenLimits => self.tried.has_softened = true,
             Remedy::StopWaiting => self.tried.has_stopped_waiting = true,
             Remedy::HoldRoom => self.tried.holds_room = true,
             Remedy::ReviewRanges { .. } => self.tried.review += 1,
@@ -169,15 +162,12 @@ impl Strategy {
 
     /// The next remedy of each kind, with its time. A deep tree would not come to rest again after most.
     fn pending(&self, situation: Situation) -> impl Iterator<Item = (Instant, Remedy)> + use<> {
-        let (Situation { site, is_swept, has_ranges, .. }, time, tried) = (situation, self.time, self.tried);
+        let (Situation { site, has_ranges, .. }, time, tried) = (situation, self.time, self.tried);
         let narrows = !tried.has_narrowed && !time.is_deep && site.softness.has_margin();
         // Once the cost has been found wanting, nothing is gained by waiting.
         let narrowing = if self.bounds.has_climbed() { Duration::ZERO } else { SECOND_TRY };
         let resets: &[_] = if site.wiring.is_some() { &[SECOND_TRY, THIRD_TRY] } else { &[SECOND_TRY] };
         let reset = resets.get(tried.resets).filter(|_| time.is_ample(SECOND_TRY));
-        let softens = !tried.has_softened && is_swept && !time.is_deep && site.wiring.is_none();
-        let softening =
-            time.crossing.filter(|_| softens).map(|crossing| SWEPT_BY + crossing * SWEPT_CROSSINGS);
         let last_wait = time.last_ample_age().filter(|_| situation.names_ranges && self.waits_for_answers());
         let holds = self.room_plan(site) == RoomPlan::Rehearsed;
         let review = REVIEWS.get(tried.review + 1).filter(|_| has_ranges);
@@ -186,7 +176,6 @@ impl Strategy {
             holds.then(|| (time.of_tree(REVIEWS[1].from), Remedy::HoldRoom)),
             narrows.then_some((narrowing, Remedy::NarrowEdges)),
             reset.map(|&age| (age, Remedy::ResetMultipliers)),
-            softening.map(|age| (age, Remedy::SoftenLimits)),
             review
                 .map(|next| (time.postponed(next.from), Remedy::ReviewRanges { is_late: next.from == LATE })),
         ]

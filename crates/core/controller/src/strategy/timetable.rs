@@ -20,10 +20,6 @@ pub(super) const THIRD_TRY: Duration = STEP_PATIENCE.saturating_add(Duration::fr
 /// From then on, a policy that may commit without the 1% has all the doubt that the limits allow. No margin may stop it.
 pub(crate) const GIVING_UP_COST: Duration = Duration::from_secs(50);
 
-/// The sweeps of a block have come to rest by this age of a session, plus the time for news to cross the tree so often.
-pub(super) const SWEPT_BY: Duration = Duration::from_secs(4);
-pub(super) const SWEPT_CROSSINGS: u32 = 6;
-
 /// How a session treats its ranges, from some age on.
 #[derive(Clone, Copy)]
 pub(super) struct Review {
