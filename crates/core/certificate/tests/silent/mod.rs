@@ -57,7 +57,7 @@ impl Silent {
         let (ranges, mut all) = (self.by_bus(network), Vec::from_iter(sites.iter().map(Spreads::new)));
         for bus in (0..sites.len()).rev().chain(0..sites.len()) {
             let solved = (&case.forecast_at(session, bus), &setpoints[network.devices_at(bus)]);
-            all[bus].update(&sites[bus], solved, &ranges[bus], 1.0, || point(bus));
+            all[bus].update(&sites[bus], solved, &ranges[bus], || point(bus));
             for (port, &(neighbour, far_port)) in network.links(bus).iter().enumerate() {
                 let message = all[bus].message(port).clone();
                 all[neighbour].hear(far_port, &message);

@@ -243,13 +243,6 @@ impl Strategy {
         }
     }
 
-    /// The multiple of the proof's estimated allowance that the bus keeps room for.
-    pub fn caution(&self, site: &Site) -> f64 {
-        let review = REVIEWS[self.tried.review];
-        let applies = self.time.settles_within(review.from) && site.wiring.is_none();
-        if applies && self.shortfall.steps(None) == 0 { review.caution } else { REVIEWS[0].caution }
-    }
-
     /// The premium below which an inverter is taken to keep the cap that its case gives it.
     pub fn strained_premium(&self) -> f64 {
         let premium = REVIEWS[self.tried.review.max(usize::from(!self.may_guess()))].strained_premium;

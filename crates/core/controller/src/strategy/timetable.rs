@@ -11,7 +11,7 @@ pub(super) const SETTLING: Duration = Duration::from_secs(7);
 pub(super) const INSISTING: Duration = Duration::from_secs(10);
 /// The age at which a small tree resets its multipliers, and narrows the corners of its margins.
 pub(super) const SECOND_TRY: Duration = Duration::from_secs(25);
-/// From this age on, each limit that nearly binds declares the greatest shortfall, in place of caution. Best effort assumes its devices instead.
+/// From this age on, each limit that nearly binds declares the greatest shortfall. Best effort assumes its devices instead.
 pub(crate) const RANGE_PATIENCE: Duration = Duration::from_secs(35);
 /// A session that is still open after this long is tried without the steppers' new positions, unless the last commit was as slow.
 pub(super) const STEP_PATIENCE: Duration = Duration::from_secs(35);
@@ -24,9 +24,6 @@ pub(crate) const GIVING_UP_COST: Duration = Duration::from_secs(50);
 #[derive(Clone, Copy)]
 pub(super) struct Review {
     pub from: Duration,
-    /// What the proof needs beyond the linear circuit's room is only estimated, and costs some of the 1%. A balanced bus keeps this
-    /// multiple of the estimate. Each change unsettles an unbalanced iterate, so that declares its [shortfall](feederwide_model::Approach::shortfall) instead.
-    pub caution: f64,
     /// The premium, in typical prices, below which an inverter is taken to keep the cap that its case gives it. Wasting power pays
     /// at about -1, so that the cost cannot be proved.
     pub strained_premium: f64,
@@ -37,12 +34,12 @@ pub(super) struct Review {
 const DEAREST_GUESS: f64 = 100.0;
 
 pub(super) const REVIEWS: [Review; 6] = [
-    Review { from: Duration::ZERO, caution: 1.0, strained_premium: -DEAREST_GUESS },
-    Review { from: Duration::from_secs(5), caution: 1.0, strained_premium: -20.0 },
-    Review { from: INSISTING, caution: 1.5, strained_premium: -5.0 },
-    Review { from: LATE, caution: 2.0, strained_premium: -1.0 },
-    Review { from: Duration::from_secs(22), caution: 3.0, strained_premium: -1.0 },
-    Review { from: RANGE_PATIENCE, caution: 1.0, strained_premium: -1.0 },
+    Review { from: Duration::ZERO, strained_premium: -DEAREST_GUESS },
+    Review { from: Duration::from_secs(5), strained_premium: -20.0 },
+    Review { from: INSISTING, strained_premium: -5.0 },
+    Review { from: LATE, strained_premium: -1.0 },
+    Review { from: Duration::from_secs(22), strained_premium: -1.0 },
+    Review { from: RANGE_PATIENCE, strained_premium: -1.0 },
 ];
 /// A deep tree's prices swing for longer, so no lesser premium tells it anything.
 pub(super) const DEEP_STRAINED_PREMIUM: f64 = -5.0;

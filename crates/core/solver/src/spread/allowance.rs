@@ -15,7 +15,7 @@ const UNBALANCED_SHARE_PER_PU: f64 = 1.0;
 /// There the outward part of the way counts twice, and so do the first so many pu. Declaring more for a wide range would only
 /// lower the voltages for which its errors must be bounded.
 const DOUBLED_PU: f64 = 0.05;
-/// The balanced proof is nearly exact at the expected point. So at first no more of the way counts than this many times its outward part.
+/// The balanced proof is nearly exact at the expected point. So no more of the way counts than this many times its outward part.
 const BALANCED_WAYS: f64 = 2.0;
 /// But a voltage is off by this share of the whole way, times the square of how far the voltages can move.
 const BEND_PER_PU2: f64 = 2.0;
@@ -23,8 +23,8 @@ const BEND_PER_PU2: f64 = 2.0;
 /// Merging conditions gives away a greater share of a short way, up to so many tolerances.
 const MERGING_SHARE: f64 = 0.5;
 const MERGING_TOLERANCES: f64 = 1.5;
-/// An unbalanced feeder allows for this much of that from the start.
-const FIRST_MERGING: f64 = 0.4;
+/// An unbalanced feeder allows for this much of that.
+const UNBALANCED_MERGING: f64 = 0.4;
 
 /// How far a phasor may move.
 pub struct Move {
@@ -40,28 +40,24 @@ pub struct Move {
 }
 
 impl Move {
-    /// What the proof needs beyond the `exact` swing, where voltages can move by `voltage_pu`. A `caution` above 1 allows it more.
-    pub fn allowance(&self, site: &Site, voltage_pu: f64, caution: f64, exact: f64) -> f64 {
-        let more = (caution - 1.0).max(0.0);
+    /// What the proof needs beyond the `exact` swing, where voltages can move by `voltage_pu`.
+    pub fn allowance(&self, site: &Site, voltage_pu: f64, exact: f64) -> f64 {
         let (of_errors, merging) = match site.wiring {
             Some(_) => {
                 let ways =
                     (voltage_pu + voltage_pu.min(DOUBLED_PU)) * self.farthest + voltage_pu * self.outward;
-                (SHARE * self.farthest + UNBALANCED_SHARE_PER_PU * ways, FIRST_MERGING + more)
+                (SHARE * self.farthest + UNBALANCED_SHARE_PER_PU * ways, UNBALANCED_MERGING)
             }
             None => {
-                let way = self.farthest.min(BALANCED_WAYS * self.outward + more * self.farthest);
-                ((SHARE + BALANCED_SHARES_PER_PU[self.kind as usize] * voltage_pu) * way, more)
+                let way = self.farthest.min(BALANCED_WAYS * self.outward);
+                ((SHARE + BALANCED_SHARES_PER_PU[self.kind as usize] * voltage_pu) * way, 0.0)
             }
         };
         let of_bends =
             if self.kind == Limit::Current { 0.0 } else { BEND_PER_PU2 * voltage_pu.powi(2) * self.farthest };
         let of_merges = (MERGING_SHARE * self.farthest).min(MERGING_TOLERANCES * self.tolerance);
         let further = (self.further - (exact - self.outward).max(0.0)).max(0.0);
-        caution * of_bends.max(of_errors)
-            + merging * of_merges
-            + further
-            + given_away(site, self.outward, exact)
+        of_bends.max(of_errors) + merging * of_merges + further + given_away(site, self.outward, exact)
     }
 }
 
