@@ -56,6 +56,7 @@ Some figures came from programs that are not in the repository, or no longer are
 ## Agreeing on them
 - [Votes and the commit](votes.md): why there are no rounds of voting, and how late the decision may be made.
 - [Blocks](blocks.md): solving a host's connected buses in sweeps, with no links between them.
+- [Quicker waves](quick-waves.md): early repeats, ways round congestion, and who must wait for a silent device.
 - [Needless work](needless-work.md): rounds within a sweep, votes only after a drift, and refining a session when its proof fails.
 - [Addresses as carriers give them](addresses.md): following a peer, relays for hosts behind NAT and their bytes, and slow links.
 - [The transport](transport.md): sending copies of a datagram to shorten its delay, and what encryption costs.

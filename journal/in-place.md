@@ -43,7 +43,7 @@ A kill between the write and the next save makes the restarted bus release once 
 - **A step of shedding was still on its way,** and landed after that order (3 of 200 seeds with curves). The bus now asks only once no value is being written.
 - **A lost lease made it release,** which it could not confirm, so a client's control ran out (5 of 200 seeds). Without the lease it now keeps what it has.
 - **It made the latest commits late.** Waiting was allowed until 8 s before the deadline, but a client's write takes a poll. Of 60 seeds from 6100004700 with `--curves --strained --sites --failover --poll-s 5`, nine had a late commit, against one in 0.4.0.
-  It now ends 17 s before, and three have. That is a constant for polls of 5 s, and not a cure: the bus should know what its neighbours' devices need.
+  It now ends 17 s before, and three have. That was a constant for polls of 5 s, until [slow neighbours said so](quick-waves.md#waiting-to-change-in-place).
 - **The check judged a shed power against the wrong setpoint** (seed 9200000017). A battery that sheds got its next real power 1.4 s before its next curve. The simulator counted it as in the old session until then.
   That power was above the next setpoint, as it must be. Now only a value that came with the next order, and is on its right side, waits to be judged until the device is in that session.
 

@@ -91,8 +91,26 @@ Seeds from 1000, once each, with all the changes of that day. The release before
 
 The slow one, of seed 1005, was not traced.
 
+## Each row of the timetable alone
+A scratch build switched one row off at a time. The cases were 465 new ones from seed 7100 on, with 1,345 sessions: members of the family of 200 balanced or 60 unbalanced buses, narrow bands with 15% of the devices silent, steps of 50 W, and `hard_sessions`.
+Many are made too narrow to have a solution, and 632 sessions failed with every row on. A row was tried only on the cases that reach its age, and of which some session commits. We also ran 385 tests of the simulator with all but the 10 s price of room off, and the twelve that failed with some rows alone.
+
+| row off | cases | sessions lost, won | seconds gained in all | tests that need it | verdict |
+| --- | --- | --- | --- | --- | --- |
+| a balanced block's second soft start | 44 | 0, 0 | 49 | none. The case that it was made for is now decided in 1.8 s at most, either way | **deleted** |
+| more allowance at 10, 15 and 22 s | 21 | 1, 1 | 8 | none | **deleted** |
+| the wait for swings to rest | 84 | 0, 0 | 188 | probably one, where a commit costs 3.2% too much | kept, for promise 5 |
+| lesser premiums for a case's cap | 69 | 0, 0 | 0 | none | kept: no case reached it, so nothing is known |
+| declaring a shortfall | 47 | 0, 0 | 0 | two | kept, so declaring first is not dead |
+| the greatest shortfall at 35 s | 29 | 0, 0 | 1 | one | kept |
+| only cheap room at 22 s | 34 | 0, 0 | -85 | not run alone | kept |
+| both resets of the multipliers | 60 | 1, 0 | -1 | probably two | kept |
+| other roundings | 10 | 0, 0 | 0 | probably one | kept |
+
+None of the rest was turned into a remedy for a finding. Cheap room and the resets answer a gap that lasts, and could be steps of the centre's ladder. The wait for swings costs small trees the most, and a vote that carries its credit for room may make it needless.
+
 ## Not done
-- The timetable keeps the widths of wide regions, the balanced remedies, and all that bears on priced limits. One weak site waited for its width at 10 s. None of those rules was measured alone here, so none is deleted.
+- The timetable keeps the widths of wide regions, the balanced remedies, and all that bears on priced limits. One weak site waited for its width at 10 s.
 - Votes go by the tree's age, and the iteration by the bus's own start. `TimeLeft` holds only the second.
 - A finding has no excess, and a missing bound no port, since no remedy would use them yet. The solver still reads whether its tree is deep.
 - No test has a stepper's aim taken back in a large tree.

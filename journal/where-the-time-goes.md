@@ -149,6 +149,8 @@ All of that is waiting for links and timers, since simulated processors and disk
 | it waited for devices and neighbours to release | 25 (35) | 0.3 to 1.0 (0.8 to 0.9) | **16.5** (2.2) |
 
 ### What stands in the way
+[A later entry](quick-waves.md) traces the second and the third, and the devices that were left out.
+
 1. **A stepper that has never been read fails its whole tree.** In seed 927102, site 339 is cut off from its first start, and has the capacitor of bus 54077. Session 1 of the second tree fails as "it cannot read the position of a regulator or capacitor".
    That is 9,362 of the 9,476 devices that the three runs did not serve, so all else together costs 0.02%. 0.4.0 committed that session, but its hosts had met. Runs of four sessions give a first session much weight.
 2. **The last first vote.** Half of the hosts have their final vote two seconds sooner than before, and the decision comes only 0.2 to 0.6 s sooner. The rest of the gain became waiting.
@@ -177,4 +179,4 @@ Its two worst sessions were run again at "Drop a test of release 0.2's curves, a
 | 927011 | failed as "not converged (found by bus 34169)", as in 0.4.0 | decided after 6.1 s, and 99.92% served |
 | 927034 | decided after 35.3 s | decided after 6.4 s, and 99.90% served |
 
-`verify` finds no breach in either. It calls the second late, since its last bus applies after 352 s, while `sim` counts it as applied after 48 s. That difference is not traced.
+`verify` finds no breach in either. It calls the second late, since its last bus applies after 352 s, while `sim` counts it as applied after 48 s. [The same difference](quick-waves.md#the-tail) on a small tree was a device that is lost after its vote.
