@@ -108,7 +108,8 @@ impl Seat {
         let Some(up_since) = peer.up_since(now) else { return false };
         let theirs = peer.fitness(self.home());
         let is_preferred = theirs.revision > own.revision || peer.host == self.home();
-        let has_waited = now >= up_since.max(self.revised_at) + HANDOVER_AFTER;
+        // A host counts as up for some seconds after its death.
+        let has_waited = peer.heard_at >= Some(up_since.max(self.revised_at) + HANDOVER_AFTER);
         self.has_candidate(peer.host)
             && self.unable_at.get(&peer.host).is_none_or(|&at| now >= at + HANDOVER_AFTER)
             && theirs.revision >= own.revision

@@ -105,7 +105,7 @@ pub(crate) struct Peer {
     pub copies_sent_at: Instant,
     /// The nonce of the process that that one has taken the place of.
     former: Option<u64>,
-    heard_at: Option<Instant>,
+    pub heard_at: Option<Instant>,
     /// Since when it has been ready, and heard without a break, and its state has been the same.
     up_since: Option<Instant>,
     /// The age of the stamp that its newest message echoed.

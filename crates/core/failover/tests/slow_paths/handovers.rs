@@ -41,3 +41,17 @@ fn a_drained_host_runs_a_shard_only_if_no_other_can_save_and_two_do_not_pass_it_
     assert_eq!(holders_after(|fleet| fleet.host(1).set_has_working_disk(false)), [0]);
     assert_eq!(holders_after(|fleet| fleet.host(2).set_has_working_disk(true)), [2]);
 }
+
+#[test]
+fn no_shard_is_handed_to_a_home_that_has_died_as_its_wait_was_ending() {
+    let mut fleet = Fleet::new(3, Duration::from_millis(50), None);
+    fleet.run_for(Duration::from_secs(30));
+    fleet.hosts[0] = None;
+    fleet.run_for(Duration::from_secs(20));
+    fleet.restart(0, Epoch(1));
+    fleet.host(1).set_settled(HostId(0), true);
+    fleet.run_for(Duration::from_secs(15));
+    (fleet.hosts[0], fleet.stops) = (None, 0);
+    fleet.run_for(Duration::from_secs(10));
+    assert_eq!((fleet.holders(0), fleet.stops), (vec![1], 0));
+}
