@@ -1,6 +1,6 @@
-//! The first way to a bound serves at prices far from the usual ones.
+//! The first way to a proof serves at prices far from the usual ones.
 
-use crate::frozen_tree::{FrozenTree, SESSION};
+use crate::frozen_tree::{FrozenTree, SESSION, case_of};
 use feederwide_certificate::Tactics;
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
@@ -39,4 +39,18 @@ fn on_most_feeders_that_sag_under_best_effort() {
     });
     let close = sagging.filter(|case| bound_is_close(case.clone())).count();
     assert!(close >= 6, "{close}");
+}
+
+/// Empty buses have their parent's voltage, so all of them rest at the edge of their margins.
+#[test]
+fn dear_energy_charges_no_more_for_resting_at_a_margins_edge() {
+    let chain = String::from_iter((1..=40).map(|bus| format!("\n{bus},{},1,0.5,0.1,,0.95,1.05,", bus - 1)));
+    let case = case_of(&format!("0,,1,,,,1.04,1.04,0{chain}"), "", "1,0,,1,1,0,,").with_margins(0.01, 0.0);
+    let [usual, dear] = [50.0, 15_000.0].map(|price| {
+        let mut case = case.clone();
+        case.conditions_mut(SESSION).energy_price = price;
+        let tree = FrozenTree::settled(case);
+        tree.certify_at(0).unwrap().cost - tree.truth().cost
+    });
+    assert!(usual > 0.0 && dear < 1.1 * usual, "{usual}, {dear}");
 }
