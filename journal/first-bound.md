@@ -44,7 +44,8 @@ Refusing that proves 17, and the second way 19. Those figures are with narrow re
 
 ## Margins at a high price
 At 15,000 the European feeder's *upper* bound was 112% and 43% too high. A margin that is cheaper than energy was allowed more doubt at its edge, and each of hundreds of buses just inside was charged for it.
-Only a bus that is within the usual doubt of its edge is now. That leaves 0.4% and 1.5%.
+Only a bus that is within the usual doubt of its edge is now. That left 0.4% and 1.5%, and three of four sessions on new seeds still failed at 2,000 and 15,000.
+Dropping that doubt once the corners are narrowed did nothing, since at such prices they are not. Dear energy now never makes a margin at the default price count as cheap, and all four commit.
 
 The corners at the edges cost such a feeder another 1 to 1.5% at ordinary prices. They were narrowed at 25 s, and now are as soon as the centre first asks for another way.
 
@@ -63,6 +64,30 @@ The floor is a function of the two prices alone, and applying it twice changes n
 
 **A bound on export is left as it was.** There a loss earns what curtailment costs, which depends on devices all over the tree, and no node knows it. With a loss price of 25, all eight of our feeders are proved, one by the second way. At 10 the two that we tried with the unsound error still had no bound.
 
+## Whole sessions
+These are simulated, with `bursty` links in the real layout, once each. The public feeders have added solar, curves and the recommended margins, on seeds 101 to 103, which played no part above.
+Each runs eight sessions, at energy prices of 50, -1,000, -300, -40, 5, 300, 2,000 and 15,000.
+
+| feeder | committed before | now |
+| --- | --- | --- |
+| IEEE 13, 34, 37 and 123 | 72 of 96 | 96 of 96 |
+| ckt5 | not run | 8 of 8 |
+| European low-voltage | not run | 13 of 16, and 16 with the last change to margins, which they led to |
+| K1 | not run | 15 of 16 |
+| ckt7 | not run | 17 of 24 |
+
+The median commit was decided after 1.4 s, and the slowest after 11.5. Four of ckt7's failures were for the cost, and one for a congested link.
+
+**Three were a diverging iterate,** after the price jumped to -1,000 or 15,000. Each then blamed a voltage of about 0, which is false. The penalties' gains follow the typical price, which grew twentyfold at the first of those jumps.
+"Drop an unbalanced bus's multipliers when the price turns far below zero" mended one of the two such sessions, and slowed three of four small feeders by 0.1 to 1.5 s. We reverted it. A higher price of losses mended the same one, and left the other at about 30 s.
+The search for the nearest miss should probably not begin from a collapsed voltage at all, and the tree should begin again from cold.
+
+**CRE21 with margins** commits 4 of 4, decided after 7.1, 6.6, 2.2 and 2.5 s on 79 simulated hosts. On 16 processes that share three cores, it is applied after 37.2, 7.5, 4.5 and 3.8 s, for 148 core-seconds in all.
+So it misses the aim of 5 core-seconds a session sevenfold. A wave of votes takes 0.25 s of that. The rest is the iteration, whose profile is flat: no function has over 11%.
+
+**Without a solution,** a region of 3,000 buses on real processes had the cause `limit` in its status after about 2 s. Its outcome still comes at the deadline. With best effort it is decided after 3.2 s, as before these changes.
+One of 12,000 buses took 48 s, and was unproved by 1.09%. Its votes stood still from 6 s until the last call, so the centre never had a bound to judge. That is not traced.
+
 ## Bounds from ratings and sizes were not built
 A rating bounds a current, and so the turn of every voltage behind it, by some `δ`. A leg's error would then be at most `δ` times the change in its current, and cost no curvature in the voltage.
 But `δ` is about the feeder's swing. On paper, a lumped feeder keeps `(1 - swing)²` of its devices' curvature either way, so the present inequality is as good once its `b` is right.
@@ -70,4 +95,4 @@ But `δ` is about the feeder's swing. On paper, a lumped feeder keeps `(1 - swin
 It would help on a weak neutral. There a zero-sequence voltage really draws a negative-sequence current, and the bound lets it draw a zero-sequence one. With a hundredth of the error, 11 of 12 sessions of ckt7 are proved within 0.02%.
 The band of the three magnitudes bounds that voltage, if the parent's negative-sequence voltage is known to be small. Each summary would have to state that assumption, and the source's side discharge it.
 
-**The unrated IEEE 8500** is balanced, and its relaxation really gains from fictitious losses in the substation. Bounding that current by the devices' sizes is what `change --rate-reactances` and the importers do. Doing it unasked would change the optimum that the 1% is promised against.
+**The unrated IEEE 8500** is balanced, and its relaxation really gains from fictitious losses in the substation. Bounding that current by the devices' sizes is what `change --rate-reactances` and the importers do. It then commits in 4.5 and 1.4 s. Doing it unasked would change the optimum that the 1% is promised against.
