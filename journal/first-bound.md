@@ -1,7 +1,7 @@
 # A bound that serves at the first try
 
 **Where things stand.** An unbalanced tree has three ways to a lower bound, and the first serves nearly all sessions. A negative price no longer makes losses earn money.
-Sessions still fail where a three-phase inverter is far too large for its neutral, where inverters have no reactive power, and behind a bound on export with cheap losses.
+Sessions still fail where a three-phase inverter is far too large for its neutral, where inverters have no reactive power, behind a bound on export with cheap losses, and now and then after a great jump in the price.
 
 *From outside the repository:* the public feeders, and a scratch harness that settles the real solvers once, saves their estimates, and casts a wave of real votes for each variant. Figures *at rest* are from that.
 
@@ -76,10 +76,10 @@ Each runs eight sessions, at energy prices of 50, -1,000, -300, -40, 5, 300, 2,0
 | K1 | not run | 15 of 16 |
 | ckt7 | not run | 17 of 24 |
 
-The median commit was decided after 1.4 s, and the slowest after 11.5. Four of ckt7's failures were for the cost, and one for a congested link.
+`verify` found no promise broken in the first 149 commits, and in OpenDSS none was more than 0.0004 beyond a limit. The median commit was decided after 1.4 s, and the slowest after 11.5. Four of ckt7's failures were for the cost, and one for a congested link.
 
 **Three were a diverging iterate,** after the price jumped to -1,000 or 15,000. Each then blamed a voltage of about 0, which is false. The penalties' gains follow the typical price, which grew twentyfold at the first of those jumps.
-"Drop an unbalanced bus's multipliers when the price turns far below zero" mended one of the two such sessions, and slowed three of four small feeders by 0.1 to 1.5 s. We reverted it. A higher price of losses mended the same one, and left the other at about 30 s.
+"Drop an unbalanced bus's multipliers when the price turns far below zero" mended one of the two such sessions, and slowed four small feeders by 0.1 to 1.5 s. We reverted it. A higher price of losses mended the same one, and left the other at about 30 s.
 The search for the nearest miss should probably not begin from a collapsed voltage at all, and the tree should begin again from cold.
 
 **CRE21 with margins** commits 4 of 4, decided after 7.1, 6.6, 2.2 and 2.5 s on 79 simulated hosts. On 16 processes that share three cores, it is applied after 37.2, 7.5, 4.5 and 3.8 s, for 148 core-seconds in all.
