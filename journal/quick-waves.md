@@ -43,6 +43,8 @@ Three devices dropped out and a site went dark around each of eleven sessions, o
 
 For the last, a new fleet looks like one that has lost every disk while a site holds over. A lingering bus's own devices could go ahead too. That needs a fourth stance, and an order that follows a release which is never confirmed. It would serve some 40 more devices of a region, in its first two sessions.
 
+Seven real nodes with 840 buses lost six devices 10 s before a forecast, each at a bus with others. Only one device waited for them, at an adjacent bus, and `verify` passed.
+
 `verify` forbade a bus to apply while a left-out device of its own held an older setpoint. That now excepts an order in place. In return it also judges a device that is lost between its vote and the commit, which it did not.
 Its first form took a bridge that ran out for such a setpoint (seed 5300000140).
 
