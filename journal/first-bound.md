@@ -82,6 +82,8 @@ Each runs eight sessions, at energy prices of 50, -1,000, -300, -40, 5, 300, 2,0
 "Drop an unbalanced bus's multipliers when the price turns far below zero" mended one of the two such sessions, and slowed four small feeders by 0.1 to 1.5 s. We reverted it. A higher price of losses mended the same one, and left the other at about 30 s.
 The search for the nearest miss should probably not begin from a collapsed voltage at all, and the tree should begin again from cold.
 
+At a price of 50, ckt24 committed both of two sessions. The unbalanced IEEE 8500 committed its first after 11.5 s, and its second did not converge. That is not traced.
+
 **CRE21 with margins** commits 4 of 4, decided after 7.1, 6.6, 2.2 and 2.5 s on 79 simulated hosts. On 16 processes that share three cores, it is applied after 37.2, 7.5, 4.5 and 3.8 s, for 148 core-seconds in all.
 So it misses the aim of 5 core-seconds a session sevenfold. A wave of votes takes 0.25 s of that. The rest is the iteration, whose profile is flat: no function has over 11%.
 
