@@ -40,15 +40,21 @@ The small feeders have 4 to 14 buses, inverters of 5 to 15 kW that can move thei
 | a flat region does not depend on the spread alone, and there are six steps, of which the last makes all flat | | 3 |
 | the discs of current widen too, and the timetable's widths are deleted | | 0 |
 
+On 300 draws that were not used for any of this, 93 second sessions failed before and 5 fail now, none as too wide. Of the commits, 18 took over 12 s, and `verify` finds one too dear. Of the 160 development draws one fails again with the final constants, and `verify` finds one or two marks overstated.
+
 - **The first guess was that saturated errors would do.** They keep the tangent's slope, whose error is the power times the radius. With several inverters behind one weak line that loop exceeds 1, and no radius helped: from 0 to 5 more spreads, 10 of 120 failed.
 - Boxes of conditions about each wide leg, and errors in proportion to the input, were worked through and not built. The first seemed to reach only 0.3 pu, and the second needs three numbers in every summary.
 - The timetable's eight widths gained nothing beside the advice (3 of 160 failed with them and without), so they are gone.
 - Conditions at the expected point were merged for an offset of a tenth of the *widest* radius. They now use their own. Its gain was not measured alone.
 
-The feeder of bus 116868 in region 811002, with its site cut off after a commit, had failed, and was decided after 4.7 s. Its single wire was marked at 229% over, and one voltage at 0.48 pu over.
+The feeder of bus 116868 in region 811002, with its site cut off after a commit, had failed, and was decided after 4.7 s. Its single wire was marked at 229% over, and one voltage at 0.48 pu over. Both runs here were made before the last tuning.
 `generate --buses 200 --depth 20 --unbalanced --curves --start 11.5 --seed 771` with a tenth of its devices silent had failed every session, and was decided after 8.2 and 1.7 s. There a silent curve's bus had declared first, which it now does only if its range holds a part of the curve.
 
-**Promise 1 has a new sentence.** A constant power can collapse a voltage, and there is then no power flow to bound. A mark that reaches 0 says so, and all else is proved for whatever leaves those buses half of their voltage. About a quarter of the small feeders get such a mark, and in most of those no corner may really collapse: that was not counted.
+An inverter that has never been read is first expected at its sun. With 45 kW behind 10 + 16j pu the session failed as infeasible, since no premium told against that guess. It is now also taken back where a session has no solution and the ranges are wide.
+
+Four real nodes ran 420 buses with a regulator and two capacitors that never answered, and a host killed in session 2. Two others ran a flat spur. All sessions were committed, and `verify` passed.
+
+**Promise 1 has a new sentence.** A constant power can collapse a voltage, and there is then no power flow to bound. A mark that reaches 0 says so, and all else is proved for whatever leaves those buses half of their voltage. About a quarter of the small feeders get such a mark. How many of those can really collapse was not counted.
 
 `verify` had no enclosure for such a tree, so it credited no room anywhere, and judged no mark. It now shrinks the widest ranges until it has one, and leaves only their feeders' marks unjudged. With curves, that took the small feeders' false findings on the cost from 9 to 1.
 
@@ -62,7 +68,7 @@ It may keep its installer's power factor. These are two sessions each of the fee
 | ±44% of the rating, for batteries too | 47, 54, 61 | 12, 5, **296** |
 | absorbing, at a power factor down to 0.9 | 43, 48, 18 | 13, 8, 14 |
 
-The whole curve left a line really 1.1% over its rating for a period, presumably since room that is too dear is given up whole. The last row's box lets a dead inverter absorb. On a feeder of three buses that cost 13% more, and `verify` found the commit 5% too dear. So neither is taken.
+The whole curve left a line really 1.1% over its rating for a period, presumably since room that is too dear is given up whole. The last row's box lets a dead inverter absorb. On a feeder of three buses that cost 13% more, and `verify` found the commit 5% too dear. So neither is taken. The last is the commit `Allow for the power factor of an inverter that has never been read`, which is reverted. A range with a slant of its own would halve that corner.
 
 ## A window that is just out of reach
 
@@ -77,4 +83,7 @@ A window now retreats by 4, 16 and 48% of the rating before it is dropped. `veri
 - Loads that grow with a high power of the voltage have no ceiling in a flat region. Of 64 random trees with ranges of up to 15 ratings, 11 had no proof, most of them with such loads.
 - Balanced feeders have no flat summaries.
 - The room of a rating without a window is still kept whole or not at all.
-- An inverter that has never been read is first expected at its sun. With 45 kW behind 10 + 16j pu that guess was not taken back, and the session failed as infeasible. That is not traced.
+- The kept case `widest-range` fails even without its bound on export, since its iterate does not come to rest. That is not traced.
+- **Marks were not tightened.** On three new trees of 2,400 buses (seeds 6301 to 6303; the first two with an area of sites dark), 160 were real, 105 slack and none missed. A mark said 9 and 14 tolerances too much in the two medians.
+  A held setpoint's step is slanted, and the boxes on the wire lose that. A shear for each summary might keep it. How much is due to that and how much to the legs' errors was not measured.
+- In the kept case `dear-losses` the commit is 1.5% too dear. It burns power to make room at a bound on export, so a small error in the credited swing probably costs that much. A credit that is proved needs an inner bound on the swing.

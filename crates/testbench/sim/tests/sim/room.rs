@@ -411,10 +411,10 @@ fn known_issue_no_bound_is_proved_for_the_widest_unbalanced_ranges() {
     commit_with_a_silent_device("widest-range");
 }
 
-/// The inverter at the end of a weak spur has never answered. Its sun can move its voltage by over 0.6 pu.
+/// The inverter at the end of a weak spur has never answered. Its sun can move its voltage by over 0.8 pu.
 #[test]
 fn a_range_that_no_tangent_can_follow_is_marked_and_fails_no_session() {
-    let rows = |n| format!("\n{n},1,,1,100,1,,\n{n},3,0,,35,,0,35\n{n},1,1,,15,,0,15");
+    let rows = |n| format!("\n{n},1,,1,100,1,,\n{n},3,0,,45,,0,45\n{n},1,1,,15,,0,15");
     let case = case_of([
         "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,123,,,,1,1,0 -120 120
          1,0,1,0.1,0.1,,0.9,1.1,\n2,1,1,6,15,,0.9,1.1,\n3,2,1,4,1,,0.9,1.1,",
@@ -432,7 +432,7 @@ fn a_range_that_no_tangent_can_follow_is_marked_and_fails_no_session() {
     assert!(summary.sessions.iter().all(|one| one.decided_s.is_some()), "{:?}", summary.sessions);
     assert!(record.exposed.iter().all(|row| row.violation.bus > BusId(1)), "{:?}", record.exposed);
 
-    // Twice that sun has no power flow, and only a mark that takes the voltage to 0 excuses that.
+    // Much more sun has no power flow, and only a mark that takes the voltage to 0 excuses that.
     record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.p_mw[1] = 0.07);
     let collapses = |record: &Record| {
         let breaches = verify(&case, record, &summary.allowances(&options)).unwrap().breaches;
