@@ -30,8 +30,6 @@ pub struct DeviceFacts {
     pub is_handed_back: bool,
     /// Whether it has been found to keep no curve that a node has given it for another site, as after a hand-back.
     pub is_cleared: bool,
-    /// Whether nobody is known to have read it. It may then have a power factor of its own.
-    pub is_unread: bool,
 }
 
 /// Whose setpoint a device may still hold. Each allows all that those before it do.
@@ -66,7 +64,6 @@ impl From<DeviceCondition> for DeviceFacts {
             is_polled: false,
             is_handed_back: false,
             is_cleared: false,
-            is_unread: false,
         }
     }
 }

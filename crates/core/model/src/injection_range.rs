@@ -5,12 +5,9 @@
 //! its preferred power, and only a cap that was lately read back narrows that. The certificate proves the limits for the whole range, and the
 //! cost at its expected point.
 
-use crate::{Device, DeviceKind, DeviceRange, Power, VOLT_VAR_SHARE, tolerance};
+use crate::{Device, DeviceRange, Power, VOLT_VAR_SHARE, tolerance};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-
-/// The ratio of reactive to real power at a power factor of 0.9, which is the least that grid codes ask for.
-const ABSORBED_PER_P: f64 = 0.485;
 
 /// The injections with a real power `p` between `p_mw`, and a reactive power of `q_per_p * p` plus anything between `q_mvar`.
 /// Any share of the step `to_held` may be added to each.
@@ -49,15 +46,6 @@ impl InjectionRange {
     pub fn with_any_curve(self, device: &Device) -> Self {
         let most = VOLT_VAR_SHARE * device.s_max_mva;
         Self { q_mvar: [self.q_mvar[0].min(-most), self.q_mvar[1].max(most)], ..self }
-    }
-
-    /// The same range, if `device` is a solar inverter that its installer may have set to absorb, at a power factor of 0.9 or more.
-    pub fn with_own_power_factor(self, device: &Device) -> Self {
-        if device.kind != DeviceKind::Solar || device.q_per_p.is_some() {
-            return self;
-        }
-        let most = (ABSORBED_PER_P * self.p_mw[1]).min(VOLT_VAR_SHARE * device.s_max_mva);
-        Self { q_mvar: [self.q_mvar[0].min(-most), self.q_mvar[1]], ..self }
     }
 
     /// Whether it holds nothing but its expected point, within the tolerance.
@@ -161,7 +149,7 @@ impl InjectionRange {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::DeviceId;
+    use crate::{DeviceId, DeviceKind};
 
     const SUN: DeviceRange = DeviceRange { p_ref: 0.03, p_min: 0.0, p_max: 0.03 };
     const CAPPED: Device =

@@ -170,7 +170,6 @@ impl Reporter {
             is_polled: self.is_polled,
             is_handed_back: self.is_handed_back,
             is_cleared: self.record.is_handed_back || self.record.keeps_no_other_curve,
-            is_unread: self.record.limits.is_none(),
         }
     }
 

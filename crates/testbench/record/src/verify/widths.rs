@@ -188,9 +188,6 @@ impl Past {
         if device.has_curve() && self.told_s.is_none() {
             released = released.with_any_curve(device);
         }
-        if self.told_s.is_none() {
-            released = released.with_own_power_factor(device);
-        }
         let held = self.setpoints.iter().filter(|_| may_hold);
         let held = held.flat_map(|told| told.curve().0.map(|corner| Power { p: told.told_p(), q: corner.q }));
         let may_shed = may_hold && (device.kind, device.control) == (DeviceKind::Battery, ControlMode::Curve);
