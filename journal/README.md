@@ -97,6 +97,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [What one fault did to a device](one-fault.md): caps without revert values, ramps, halves, holdovers and regulators.
 - [What the mends had cost](winning-back.md): evidence of a new fleet, four weaker sentences, a lone clock's stamp, and a curve after a lifting.
 - [The register](register.md): one list from which every bundle's devices are written.
+- [Operating envelopes](envelopes.md): a limit as a setpoint, proved together with the one that a client still keeps.
 - [Devices that poll](polling-clients.md): the changeover and the takeover for IEEE 2030.5 clients, and the choice of libraries.
 - [Devices without timers](devices-without-timers.md): the makes that people own, the probe, and a tenth of the writes.
 - [SunSpec without sockets](sunspec-without-sockets.md), [what a device is found with](what-a-device-is-found-with.md), and [a least power factor](least-power-factor.md).

@@ -123,7 +123,7 @@ class Case:
             machines = machines | self.devices["export_limit_kw"].notna()
         if "referral" in self.buses:  # a curve would be in the case's voltages, but an inverter measures real ones
             machines = machines | self.devices["bus"].isin(self.buses["bus"][(self.buses["referral"] - 1).abs() > 1e-4])
-        control = (((self.devices["kind"] == "flex") & self.devices["q_per_p"].isna()) | machines).map({True: "fixed", False: "curve"})
+        control = (((self.devices["kind"] == "flex") & self.devices["q_per_p"].isna()) | (self.devices["kind"] == "connection") | machines).map({True: "fixed", False: "curve"})
         self.devices["control"] = control.mask(self.devices.get("control", control).isin(["untimed"]), "untimed")
         self.limits = pd.DataFrame(self._checked().sized_margins())
         widest_pu, share = self.limits["v_margin_pu"].max(), self.limits["i_margin_share"].max()

@@ -107,6 +107,13 @@ class Record:
         return rows[columns].astype("int64").drop_duplicates().sort_values(columns, ignore_index=True)
 
     @cached_property
+    def envelopes(self) -> pd.DataFrame:
+        """`session`, `device`, `export_kw`, `import_kw` and `reason` for each connection. A failed session has no rows."""
+        path, columns = self.folder / "envelopes.csv", ["session", "device", "export_kw", "import_kw", "reason"]
+        rows = _tables.read_result(path) if path.exists() else pd.DataFrame(columns=columns)
+        return rows[columns].sort_values(columns[:2], ignore_index=True)
+
+    @cached_property
     def events(self) -> pd.DataFrame:
         """What each bus did and when, such as `forecast`, `converged` and `apply`."""
         return _tables.read_result(self.folder / "events.csv").sort_values("time_s", kind="stable", ignore_index=True)

@@ -71,7 +71,7 @@ class Simulation:
         self._run.measure(list(buses), list(devices))
 
     def advance(self, seconds: float) -> bool:
-        """Lets time pass, and returns whether `orders` or `positions` has changed."""
+        """Lets time pass, and returns whether `orders`, `limits` or `positions` has changed."""
         require("seconds", seconds, 0.0, 1e9)
         steps, rest = divmod(seconds, LONGEST_STEP_S)
         has_news = any([self._run.advance(step) for step in [LONGEST_STEP_S] * int(steps) + [rest]])
@@ -97,5 +97,8 @@ class Simulation:
         self._corner_v_pu, self._corner_q_kvar = (np.array(list(orders[name]), float).reshape(-1, 4) for name in columns[-2:])
         self.orders = orders.astype({"session": "Int64"})
         """What each device is steering by, in the order of their numbers. docs/study/python.md has the columns."""
+        limits = pd.DataFrame(self._run.limits(), columns=["device", "session", "export_kw", "import_kw"])
+        self.limits = limits.astype({"session": "Int64"}).set_index("device")
+        """What each connection keeps to. Those of its default control have no `session`."""
         self.positions = pd.Series(self._run.positions(), dtype=int, name="position").rename_axis("device")
         """Where each regulator and capacitor of `Case.steppers` stands."""

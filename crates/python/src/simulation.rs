@@ -15,6 +15,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+/// A connection with its session, and its limits on export and import in kW.
+type KeptLimits = (u64, Option<u32>, f64, f64);
+
 /// Nothing once it is finished.
 type Unfinished<'a> = Option<Simulation<'a>>;
 
@@ -93,6 +96,15 @@ impl SteppedRun {
 
     fn positions(&self, py: Python) -> PyResult<BTreeMap<u64, Position>> {
         self.with(py, |_, own| Ok(own.positions().iter().map(|(device, &at)| (device.0, at)).collect()))
+    }
+
+    fn limits(&self, py: Python) -> PyResult<Vec<KeptLimits>> {
+        self.with(py, |_, own| {
+            let rows = own.limits().iter().map(|(device, (session, limits))| {
+                (device.0, session.map(|it| it.0), KW_PER_MW * limits.export_mw, KW_PER_MW * limits.import_mw)
+            });
+            Ok(rows.collect())
+        })
     }
 
     fn finish(&self, py: Python) -> PyResult<()> {

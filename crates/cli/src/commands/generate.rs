@@ -67,6 +67,13 @@ pub struct Args {
     // For its gain and when to give it, see `Device::fallback_mw` and journal/devices.md.
     #[arg(long, value_name = "KW", conflicts_with = "family", value_parser = crate::numbers::non_negative)]
     fallback_kw: Option<f64>,
+    /// Turn this share of the buses that have devices into connections, which get limits on their export and import.
+    // Gains a fleet like an Australian distributor's. Off since the reference case is dispatched. See journal/envelopes.md.
+    #[arg(long, value_name = "SHARE", conflicts_with = "family", value_parser = crate::numbers::share)]
+    connections: Option<f64>,
+    /// By how much a connection may differ from its forecast. At its rating or more, its limits are proved whatever it does.
+    #[arg(long, value_name = "KW", requires = "connections", default_value_t = 0.5, value_parser = crate::numbers::non_negative)]
+    connection_margin_kw: f64,
     /// Have inverters follow a volt-var curve through each session's setpoint, and leave those uncapped that are not curtailed.
     // For its gain and when to turn it on, see `ControlMode::Curve` and journal/weather.md.
     #[arg(long, conflicts_with = "family")]
@@ -128,6 +135,9 @@ pub fn run(args: &Args) -> Result<Exit> {
     let case = cap_mw.into_iter().fold(case.map_err(bad_input)?, Case::with_solar_fallback);
     let case = if args.unbalanced { case.unbalanced(seed) } else { case };
     let case = if args.curves { case.with_curves() } else { case };
+    let margin_mw = args.connection_margin_kw / KW_PER_MW;
+    let case =
+        args.connections.into_iter().fold(case, |case, share| case.with_connections(share, margin_mw, seed));
     let case = if args.zip { case.with_voltage_dependent_loads(seed) } else { case };
     let case = if args.margins { case.with_sized_margins() } else { case };
     let case = if args.provisional { case.with_persistence_forecasts() } else { case };

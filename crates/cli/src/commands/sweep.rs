@@ -74,6 +74,9 @@ pub struct Args {
     // Covers `ControlMode::Untimed`. Off so that seeds draw what they always have. See journal/devices-without-timers.md.
     #[arg(long, conflicts_with_all = ["case", "poll_s"])]
     untimed: bool,
+    /// Turn some of its buses into connections, whose limits are proved for a narrow margin, a wide one, or whatever they do.
+    #[arg(long, conflicts_with = "case")]
+    connections: bool,
     /// Give its forecasts limits on some flows, and ranges that are not what the devices prefer, anew in each session.
     // Covers flow limits, barred loads and a `p_max` that is not the sun. Off so that seeds draw what they always have.
     // See journal/failing-seeds.md, "Drawn bounds".
@@ -247,6 +250,9 @@ impl Args {
         let case = if self.caps { case.with_solar_fallback(0.001 * (seed % 5) as f64) } else { case };
         let case = if self.bounds { with_drawn_bounds(case, seed) } else { case };
         let case = if self.unbalanced { case.unbalanced(seed) } else { case };
+        let (share, margin_mw) =
+            ([0.5, 0.8, 1.0][seed as usize % 3], [0.0005, 0.003, 1.0][seed as usize / 3 % 3]);
+        let case = if self.connections { case.with_connections(share, margin_mw, seed) } else { case };
         let case = if self.zip { case.with_voltage_dependent_loads(seed) } else { case };
         let case = if self.steppers { case.with_steppers(seed) } else { case };
         let (case, options) = if self.strained { strained(case, options) } else { (case, options) };
@@ -295,6 +301,7 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let caps = if args.caps { " --caps" } else { "" };
     let caps = caps.to_owned()
         + if args.untimed { " --untimed" } else { "" }
+        + if args.connections { " --connections" } else { "" }
         + if args.bounds { " --bounds" } else { "" };
     let meters = if args.meters { " --meters" } else { "" };
     let meters = meters.to_owned()

@@ -81,6 +81,7 @@ impl Circumstances {
             fault_times: recorded.fault_times.filter(|_| !self.faults),
             first_issue_s: recorded.first_issue_s,
             revert_s: recorded.revert_s,
+            quick_poll_s: recorded.quick_poll_s,
             step_mw: recorded.step_mw,
             started_s: recorded.started_s,
             best_effort: self.best_effort || recorded.best_effort,

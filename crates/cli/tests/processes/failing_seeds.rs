@@ -25,6 +25,8 @@ macro_rules! passes {
 }
 
 still_fails! {
+    known_issue_a_connection_whose_range_may_collapse_the_voltage_fails_every_session:
+        732130_u64, "--connections --orders" => "too wide for any proof";
     known_issue_an_unproved_commit_costs_more_than_the_fallbacks:
         5243_u64, "--strained" => "over that of the fallbacks";
     known_issue_a_silent_untimed_device_that_is_moved_is_not_waited_for:

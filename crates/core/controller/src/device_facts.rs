@@ -30,6 +30,8 @@ pub struct DeviceFacts {
     pub is_handed_back: bool,
     /// Whether it has been found to keep no curve that a node has given it for another site, as after a hand-back.
     pub is_cleared: bool,
+    /// Of a connection, which has none of the above: what is known of its client.
+    pub client: Option<crate::Client>,
 }
 
 /// Whose setpoint a device may still hold. Each allows all that those before it do.
@@ -64,6 +66,7 @@ impl From<DeviceCondition> for DeviceFacts {
             is_polled: false,
             is_handed_back: false,
             is_cleared: false,
+            client: None,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::scenarios::SunSample;
 use crate::wire::{Reader, Writer, version_6};
-use feederwide_model::{Advice, SessionId};
+use feederwide_model::{Advice, Narrowing, SessionId};
 use feederwide_solver::{Message, SpreadMessage};
 
 /// A balanced feeder's iterates fit this.
@@ -23,7 +23,7 @@ pub(crate) enum IterateMessage {
     Iterate(SessionId, Message, Option<SunSample>, SpreadMessage),
 }
 
-/// How a value begins on the wire. In the last four kinds the solver's message follows.
+/// How a value begins on the wire. In the last five kinds the solver's message follows.
 pub(crate) enum Head {
     Unknown,
     Cold,
@@ -33,6 +33,8 @@ pub(crate) enum Head {
     /// Only in version 6.
     SpreadIterateOf6(SessionId, Option<[u8; SunSample::BYTES]>, version_6::Spread),
     SpreadIterate(SessionId, Option<[u8; SunSample::BYTES]>, SpreadMessage),
+    /// Only in a tree with connections.
+    NarrowingIterate(SessionId, Option<[u8; SunSample::BYTES]>, SpreadMessage, Narrowing),
 }
 
 impl IterateMessage {
@@ -54,6 +56,9 @@ impl IterateMessage {
                 let sample = sample.map(SunSample::to_bytes);
                 match wire_version {
                     6 => Head::SpreadIterateOf6(session, sample, version_6::Spread::of(spread)),
+                    _ if spread.advice.narrowing != Narrowing::default() => {
+                        Head::NarrowingIterate(session, sample, spread.clone(), spread.advice.narrowing)
+                    }
                     _ => Head::SpreadIterate(session, sample, spread.clone()),
                 }
             }
@@ -82,6 +87,10 @@ impl IterateMessage {
                 (session, sample, spread.read(&Message::decode(rest)?, is_from_parent), rest)
             }
             (Head::SpreadIterate(session, sample, spread), rest) if wire_version > 6 => {
+                (session, sample, spread, rest)
+            }
+            (Head::NarrowingIterate(session, sample, mut spread, narrowing), rest) if wire_version > 6 => {
+                spread.advice.narrowing = narrowing;
                 (session, sample, spread, rest)
             }
             _ => return None,

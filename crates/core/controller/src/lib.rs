@@ -52,7 +52,7 @@ pub use block_pace::BlockPace;
 pub use controller::{Border, Config, Controller, InnerLinks};
 pub use corrections::{Discrepancy, SensorFault, Suspect};
 pub use device_facts::{DeviceFacts, Lingering};
-pub use devices::{DeviceCondition, LeftOut};
+pub use devices::{Client, DeviceCondition, LeftOut};
 pub use feederwide_agreement::VoteId;
 pub use feederwide_agreement::{OUT_OF_TOUCH, Phase, Sequel};
 pub use feederwide_link::{
@@ -69,7 +69,7 @@ pub use iteration::StepNeed;
 pub use meter::MeterState;
 pub use outage_notice::OutageNotice;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
-pub use status::{Applied, Cause, DeviceSetpoint, Exceeded, HoldUp, Measured, Status};
+pub use status::{Applied, Cause, ConnectionLimits, DeviceSetpoint, Exceeded, HoldUp, Measured, Status};
 pub use store::{CopiedVote, ERASED_RECORD, RECORD_VERSION, Records, Slot, StandbyCopy, tagged};
 pub use tree_wide::ClockId;
 pub use voting::Hindrance;

@@ -241,6 +241,9 @@ pub struct Applied {
     /// One for each device that takes part.
     #[serde(default)]
     pub setpoints: Vec<DeviceSetpoint>,
+    /// One for each connection.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub limits: Vec<ConnectionLimits>,
     /// The other devices. The limits were proved for all that each of them may do, and the cost for its fallback.
     pub left_out: Vec<DeviceId>,
     /// Those of them for which the limits could not be proved so in time, and were proved only at one expected point.
@@ -268,6 +271,19 @@ pub struct Exceeded {
     pub limit: Limit,
     /// By how much at most: per unit for a voltage, and as a share of the rating for a current.
     pub excess: f64,
+}
+
+/// What one connection may export and import.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConnectionLimits {
+    /// The connection.
+    pub device: DeviceId,
+    /// Into the network.
+    pub export_kw: f64,
+    /// Out of it.
+    pub import_kw: f64,
+    /// Why they are so.
+    pub reason: feederwide_model::Ground,
 }
 
 /// What one device is to inject.

@@ -22,7 +22,7 @@ use feederwide_agreement::{
 };
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_link::{Layout, layout};
-use feederwide_model::{Advice, Policy, Violation};
+use feederwide_model::{Advice, Narrowing, Policy, Violation};
 use feederwide_solver::{Method, Numbers, SpreadMessage, Staleness, Withdrawals};
 
 /// The protocol between adjacent buses.
@@ -267,11 +267,14 @@ layout! {
         any, held, corners, at_devices_pu, steps, path_impedance, stale, withdrawals, is_partial, advice,
     };
 
-    struct Advice { shortfall, widening, room_cuts, bound_tries, restarts };
+    struct Advice { shortfall, widening, room_cuts, bound_tries, restarts } unsent { narrowing };
+
+    struct Narrowing { steps, can_narrow };
 
     enum Head {
         0 Unknown, 1 Cold, 2 Paused, 3 Iterate(session), 4 SampledIterate(session, sample),
         5 SpreadIterateOf6(session, sample, spread), 6 SpreadIterate(session, sample, spread),
+        7 NarrowingIterate(session, sample, spread, narrowing),
     };
 
     struct overloads::Message { per_mille, age_ms, is_import };

@@ -1,6 +1,6 @@
 //! Whether a client fetches its controls often enough to be given a setpoint.
 
-use feederwide_model::{DeviceTiming, Instant};
+use feederwide_model::Instant;
 use std::time::Duration;
 
 /// No client is asked to poll more rarely. Its bus and the adjacent ones wait for a poll at each changeover.
@@ -19,8 +19,10 @@ pub(crate) struct Attendance {
 }
 
 impl Attendance {
-    pub fn new(timing: DeviceTiming, now: Instant) -> Self {
-        Self { longest_gap: LONGEST_GAP.min(timing.revert / 2), opened_at: now, last_poll: None, late: None }
+    /// A client whose controls last for `lasts`. Nothing waits for that of a connection.
+    pub fn new(lasts: Duration, is_connection: bool, now: Instant) -> Self {
+        let longest_gap = if is_connection { lasts / 2 } else { LONGEST_GAP.min(lasts / 2) };
+        Self { longest_gap, opened_at: now, last_poll: None, late: None }
     }
 
     pub fn note_poll(&mut self, now: Instant) {
@@ -33,6 +35,11 @@ impl Attendance {
     /// The gap, if it has lately left one that is too long.
     pub fn lateness(&self) -> Option<Duration> {
         self.late.map(|(gap, _)| gap)
+    }
+
+    /// Whether it has had the time to poll, and has not.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        now - self.last_poll.unwrap_or(self.opened_at) > self.longest_gap
     }
 
     /// Why it counts as out of reach.

@@ -2,6 +2,7 @@
 
 use crate::attendance::Attendance;
 use crate::condition::Condition;
+use crate::connection::{LIMITS_LAST, Limiting};
 use crate::mirrors::Mirrors;
 use crate::nameplate::{Dialect, Further, Nameplate, Scale};
 use crate::schedule::{Schedule, seconds};
@@ -52,7 +53,14 @@ pub struct Setup {
 impl Setup {
     /// How often its client is to poll.
     pub fn poll_rate(&self) -> Duration {
-        Duration::from_secs(self.poll.min(self.timing.revert / 3).as_secs().max(1))
+        Duration::from_secs(
+            self.poll.min(self.lasts() / if self.device.is_connection() { 2 } else { 3 }).as_secs().max(1),
+        )
+    }
+
+    /// How long its controls last.
+    fn lasts(&self) -> Duration {
+        if self.device.is_connection() { LIMITS_LAST } else { self.timing.revert }
     }
 }
 
@@ -140,6 +148,7 @@ pub struct EndDevice {
     is_handed_back: bool,
     pub(crate) schedule: Schedule,
     pub(crate) attendance: Attendance,
+    pub(crate) limiting: Limiting,
     pub(crate) mirrors: Mirrors,
     pub(crate) condition: Condition,
     /// Why a request of the client was last refused, and when.
@@ -166,7 +175,7 @@ impl EndDevice {
     /// The `memo` is that of a former driver's last [`Reading`].
     pub fn new(setup: Setup, memo: Option<&[u8]>, now: Now) -> Self {
         let Memo { nameplate, revert, is_doubted, is_out, hearings, owners_gradient } = Memo::decode(memo);
-        let former_revert = revert.max(setup.timing.revert);
+        let former_revert = revert.max(setup.lasts());
         Self {
             setup,
             clocks: now,
@@ -177,7 +186,8 @@ impl EndDevice {
             owners_gradient,
             is_handed_back: false,
             schedule: Schedule::new(DeviceTiming { revert: former_revert, ..setup.timing }, now),
-            attendance: Attendance::new(setup.timing, now.instant),
+            attendance: Attendance::new(setup.lasts(), setup.device.is_connection(), now.instant),
+            limiting: Limiting::new(setup.device.floors()),
             mirrors: Mirrors::default(),
             condition: Condition::new(is_out, seconds(now)),
             complaint: None,
@@ -218,6 +228,9 @@ impl EndDevice {
     /// Answers the supervisor, under an operator's `restraint`.
     pub fn carry_out(&mut self, request: Request, restraint: Option<Restraint>, now: Now) -> Answer {
         self.set_clocks(now);
+        if self.setup.device.is_connection() {
+            return self.carry_out_for_connection(request, restraint, now);
+        }
         let hands_back = restraint == Some(Restraint::HandBack);
         self.rescalings += u64::from(std::mem::replace(&mut self.is_handed_back, hands_back) != hands_back);
         let fallback_mw = self.fallback_mw(restraint);
@@ -283,7 +296,7 @@ impl EndDevice {
         saved.nameplate == self.nameplate && saved.is_out == self.condition.is_out()
     }
 
-    fn memo(&self, now: Instant) -> Vec<u8> {
+    pub(crate) fn memo(&self, now: Instant) -> Vec<u8> {
         let may_run_longer = self.schedule.time_left(now) > self.setup.timing.longest_hold();
         let revert = if may_run_longer { self.former_revert } else { self.setup.timing.revert };
         let (is_doubted, is_out) = (self.source == Source::OldMemo, self.condition.is_out());
@@ -356,7 +369,7 @@ impl EndDevice {
         found.map_err(|problem| self.with_complaint(problem, now))
     }
 
-    fn with_complaint(&self, problem: String, now: Instant) -> String {
+    pub(crate) fn with_complaint(&self, problem: String, now: Instant) -> String {
         match self.complaint.as_ref().filter(|&&(_, at)| now - at < self.setup.timing.revert) {
             Some((complaint, _)) => format!("{problem}. {complaint}"),
             None => problem,
@@ -391,7 +404,7 @@ impl EndDevice {
             Change::Hold(session, setpoint, shed_mw) => {
                 let power = expressed(setpoint, shed_mw, dialect)?;
                 self.schedule.publish(Purpose::Setpoint(session, setpoint), power, end_s, now);
-                self.answers_from = self.answers_from.map(|from| from.min(now.instant));
+                self.stop_waiting(now.instant);
             }
             Change::Park(power) => {
                 self.schedule.publish(Purpose::Parking, expressed(power.into(), None, dialect)?, end_s, now)
@@ -420,6 +433,11 @@ impl EndDevice {
             self.handover = Handover::Pending { change, since: now.instant };
         }
         Ok(())
+    }
+
+    /// The first list of controls need wait no longer.
+    pub(crate) fn stop_waiting(&mut self, now: Instant) {
+        self.answers_from = self.answers_from.map(|from| from.min(now));
     }
 
     /// Notes what follows from the client's reports, and from their absence.
@@ -452,6 +470,7 @@ impl EndDevice {
 
     /// Makes the change fail that the supervisor wants. A release then waits for the timer, and a setpoint is tried again.
     fn give_up(&mut self, why: String, now: Now) {
+        self.limiting.refusal = Some(why.clone());
         if let Handover::Pending { change, .. } = self.handover {
             self.handover = Handover::Refused { change, why };
         }
@@ -517,8 +536,9 @@ impl EndDevice {
     pub fn answer_at(&mut self, now: Instant) -> Instant {
         self.attendance.note_poll(now);
         self.fetched_default_mw = self.sent_default_mw;
+        self.limiting.note_poll();
         self.review(self.time(now));
-        let is_known = self.dialect().is_ok();
+        let is_known = self.dialect().is_ok() || self.setup.device.is_connection();
         *self.answers_from.get_or_insert(if is_known { now + SUPERVISOR_TIME } else { now })
     }
 
@@ -534,6 +554,7 @@ impl EndDevice {
     /// The limit of the default control, for a client that is sent it. No report confirms that, so its next poll does.
     pub fn fetch_default(&mut self) -> Option<f64> {
         self.is_default_in_doubt = false;
+        self.limiting.note_default_sent();
         let former_mw = self.sent_default_mw.replace(self.default_mw);
         self.fetched_default_mw = self.fetched_default_mw.zip(former_mw).map(|(one, other)| one.max(other));
         self.cap(self.default_mw)
@@ -550,6 +571,9 @@ impl EndDevice {
     pub fn take_report(&mut self, id: u64, report: Report, dated_s: Option<i64>, now: Instant) {
         let offer = self.schedule.offers(now).into_iter().find(|offer| offer.id == id);
         let now = self.time(now);
+        if report == Report::Started && offer.is_some_and(|offer| offer.cancelled_s.is_none()) {
+            (self.limiting.has_started, self.limiting.refusal) = (true, None);
+        }
         // A report may be delivered late, but cannot have been made before the control was.
         let lag_s = offer
             .zip(dated_s)
@@ -572,7 +596,7 @@ impl EndDevice {
         self.owners_gradient =
             nameplate.gradient().filter(|&it| it != QUICK_GRADIENT).or(self.owners_gradient);
         self.rescalings += u64::from(scales(self) != before || self.real_scale() != written);
-        if scales(self) != before {
+        if scales(self) != before && !self.setup.device.is_connection() {
             self.schedule.withdraw(self.time(now));
             (self.handover, self.sent_default_mw, self.fetched_default_mw) = Default::default();
         }

@@ -7,6 +7,7 @@
 //! | module | concern |
 //! | --- | --- |
 //! | `end_device` | the supervisor's requests |
+//! | `connection` | the same, for a site that is given limits |
 //! | `schedule` | the controls, and which of them the client may be following |
 //! | `attendance` | whether the client polls often enough |
 //! | `nameplate` | which controls it takes, and their steps |
@@ -19,6 +20,7 @@
 
 mod attendance;
 mod condition;
+mod connection;
 mod end_device;
 mod inbound;
 mod lfdi;
@@ -32,6 +34,7 @@ mod server;
 mod subscriptions;
 
 pub use attendance::LONGEST_POLL;
+pub use connection::LONGEST_CONNECTION_POLL;
 pub use end_device::{EndDevice, Setup, UNVISITED};
 pub use lfdi::Lfdi;
 pub use schedule::{Offer, Purpose, Report};

@@ -7,7 +7,7 @@ use crate::nameplate::Scale;
 use crate::refusal::Refusal;
 use crate::subscriptions::{self, Topic};
 use crate::{LONGEST_POLL, Lfdi, Offer};
-use feederwide_model::{DeviceKind, Power};
+use feederwide_model::{DeviceKind, Envelope, Power};
 use sep2_common::packages::dcap::DeviceCapability;
 use sep2_common::packages::der::{
     ActivePower, DER, DERControl, DERControlBase, DERControlList, DERList, DERProgram, DERProgramList,
@@ -121,6 +121,8 @@ pub(crate) struct Resources {
     pub real: Scale,
     pub is_mode_unknown: bool,
     pub reactive: Option<Scale>,
+    /// Only a connection has these.
+    pub default_limits: Option<Envelope>,
     pub gradient: Option<u16>,
     pub poll_s: u32,
     pub opened_s: i64,
@@ -295,7 +297,7 @@ impl Resources {
             parking => parking.is_some().into(),
         };
         let is_share = matches!(self.real, Scale::ShareOf(_));
-        DefaultDERControl {
+        let control = DefaultDERControl {
             href: Some(self.topic_path(Topic::DefaultControl)),
             mrid: mrid(
                 Family::DefaultControl,
@@ -308,6 +310,14 @@ impl Resources {
             der_control_base: cap_mw.map(|cap_mw| self.real_power(cap_mw)).unwrap_or_default(),
             set_grad_w: self.gradient.map(Uint16),
             ..Default::default()
+        };
+        let Some(limits) = self.default_limits else { return control };
+        let [export, import] = [limits.export_mw, limits.import_mw].map(|mw| self.steps_within(mw) as u64);
+        let number = (self.lfdi.sfdi() % (1 << 34)) << 30 | export << 15 | import;
+        DefaultDERControl {
+            mrid: mrid(Family::DefaultControl, number),
+            der_control_base: self.limits(limits),
+            ..control
         }
     }
 
@@ -344,7 +354,27 @@ impl Resources {
             creation_time: Int64(offer.created_s),
             event_status: EventStatus { current_status, date_time: Int64(since_s), ..Default::default() },
             interval: DateTimeInterval { start: Int64(offer.start_s), duration },
-            der_control_base: self.modes(offer.power),
+            der_control_base: match offer.limits() {
+                Some((_, limits)) => DERControlBase { ramp_tms: RAMP_TIME, ..self.limits(limits) },
+                None => self.modes(offer.power),
+            },
+            ..Default::default()
+        }
+    }
+
+    /// No limit is rounded up.
+    fn steps_within(&self, mw: f64) -> i16 {
+        const ROUNDING: f64 = 1e-6;
+        (mw / Scale::Absolute(self.exponent).levels().step + ROUNDING) as i16
+    }
+
+    fn limits(&self, limits: Envelope) -> DERControlBase {
+        let watts = |mw| {
+            Some(ActivePower { multiplier: multiplier(self.exponent), value: Int16(self.steps_within(mw)) })
+        };
+        DERControlBase {
+            op_mod_exp_lim_w: watts(limits.export_mw),
+            op_mod_imp_lim_w: watts(limits.import_mw),
             ..Default::default()
         }
     }

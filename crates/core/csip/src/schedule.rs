@@ -8,7 +8,7 @@
 
 use feederwide_host::Now;
 use feederwide_model::timings::CLOCK_ERROR;
-use feederwide_model::{DeviceTiming, Instant, Power, Session, Setpoint};
+use feederwide_model::{DeviceTiming, Envelope, Instant, Power, Session, Setpoint};
 use std::time::Duration;
 
 /// A client may report a cancellation just before it tells its inverter.
@@ -48,6 +48,8 @@ pub enum Purpose {
     Parking,
     /// The fallback, in place of a former server's control.
     Cover,
+    /// A session's limits for a connection, under any order. Its power means nothing.
+    Limits(Session, Envelope),
 }
 
 /// What a client says of a control.
@@ -262,7 +264,8 @@ impl Schedule {
         self.may_hold_unknown(now) || self.open(now.instant).any(|offer| offer.purpose != Purpose::Cover)
     }
 
-    fn may_hold_unknown(&self, now: Now) -> bool {
+    /// Whether it may follow a control of a former server.
+    pub fn may_hold_unknown(&self, now: Now) -> bool {
         now.instant < self.doubt_until
             && self.followed(now).is_none_or(|offer| offer.purpose != Purpose::Cover)
     }

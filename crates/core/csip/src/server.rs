@@ -139,6 +139,7 @@ impl Server {
             real: device.real_scale(),
             is_mode_unknown: device.dialect().is_err(),
             reactive: device.dialect().ok().and_then(|dialect| dialect.reactive),
+            default_limits: device.default_limits(),
             gradient: device.gradient(),
             poll_s: device.setup.poll_rate().as_secs() as u32,
             opened_s: self.opened_s,

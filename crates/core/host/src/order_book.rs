@@ -98,6 +98,8 @@ impl Scope {
         self.buses.as_ref().is_none_or(|buses| buses.contains(&bus))
             && self.devices.as_ref().is_none_or(|devices| devices.contains(&device.id))
             && !self.spared_kinds.contains(&device.kind)
+            // A site has equipment of every kind, so an order for one kind alone spares it.
+            && !(device.is_connection() && self.kinds_spared().len() > 1)
     }
 
     /// Each once, and in one order.

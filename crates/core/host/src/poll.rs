@@ -148,6 +148,7 @@ impl<T: Tap> Host<T> {
             Action::ProbeDevices => self.tell_supervisor(place, Supervisor::probe),
             Action::Shed(overload) => self.tell_supervisor(place, |supervisor| supervisor.shed(overload)),
             Action::Allow(leeways) => self.tell_supervisor(place, |supervisor| supervisor.allow(&leeways)),
+            Action::Limit(session, limits) => self.tell_supervisor(place, |own| own.limit(session, &limits)),
             Action::Report(event) => {
                 if bus.inbox.held.note_report(&event) {
                     bus.write_held(&mut self.disk, now, out);

@@ -93,4 +93,15 @@ pub struct Advice {
     pub bound_tries: u8,
     /// How often the sender has begun the session again without its guesses, as the whole tree then must.
     pub restarts: u8,
+    /// How far connections are to give way.
+    pub narrowing: Narrowing,
+}
+
+/// What one bus tells a neighbour of the connections in their tree.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Narrowing {
+    /// The [narrowing](crate::Terms::narrowing) that it asks of the receiver, in 1,024ths of a step.
+    pub steps: u16,
+    /// Whether any connection on the sender's side may get more than its floors.
+    pub can_narrow: bool,
 }

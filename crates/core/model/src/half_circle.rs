@@ -23,7 +23,7 @@ impl Capability {
         let s_max = self.s_max.min(match device.kind {
             DeviceKind::Battery => charge.max(discharge),
             DeviceKind::Flex => charge,
-            DeviceKind::Solar => f64::MAX,
+            DeviceKind::Solar | DeviceKind::Connection => f64::MAX,
         });
         let half = HalfCircle { is_charging: charge < discharge, radius_mva: charge.min(discharge) };
         let binds = device.kind == DeviceKind::Battery && half.radius_mva < s_max.min(device.s_max_mva);

@@ -111,6 +111,8 @@ pub enum DeviceKind {
     Battery,
     /// A flexible load.
     Flex,
+    /// A whole site that cannot be dispatched, and is given [limits](crate::Envelope) on its export and import.
+    Connection,
 }
 
 /// What a device does between sessions.
@@ -173,6 +175,9 @@ pub struct Device {
     // Set it for a plant that can break a limit alone. See journal/devices.md, "Caps".
     #[serde(default)]
     pub fallback_mw: Option<f64>,
+    /// The most that a connection imports while it has no limits from a session. Without this its import is never limited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fallback_import_mw: Option<f64>,
     /// What it does between sessions.
     #[serde(default, skip_serializing_if = "ControlMode::is_fixed")]
     pub control: ControlMode,
@@ -198,6 +203,7 @@ impl Device {
             cost_pp: 0.0,
             cost_qq: 0.0,
             fallback_mw: None,
+            fallback_import_mw: None,
             control: ControlMode::Fixed,
         }
     }
@@ -242,7 +248,8 @@ impl Device {
     /// hold it to the bounds of `range`.
     pub fn fallback(&self, range: DeviceRange) -> Power {
         let capped = range.p_ref.min(self.fallback_mw.unwrap_or(f64::INFINITY));
-        let p = capped.min(self.most_p()).max(-self.most_p());
+        let p =
+            capped.min(self.most_p()).max(-self.most_p().min(self.fallback_import_mw.unwrap_or(f64::MAX)));
         Power { p, q: self.q_per_p.unwrap_or(0.0) * p }
     }
 

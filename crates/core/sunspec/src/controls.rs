@@ -91,7 +91,7 @@ impl Controls {
     pub fn rest_under(&mut self, order: Cap, device: &Device) -> bool {
         let counts = match device.kind {
             DeviceKind::Solar => order.export_mw.map(|mw| self.real.counts_within(mw)),
-            DeviceKind::Battery | DeviceKind::Flex => (order != Cap::default()).then_some(0),
+            _ => (order != Cap::default()).then_some(0),
         };
         counts.filter(|_| device.has_timer()).and_then(|counts| self.real.revert_to(counts)).is_some()
     }
@@ -103,7 +103,7 @@ impl Controls {
                 .export_mw
                 .map(|mw| self.real.counts_within(device.fallback_mw.into_iter().fold(mw, f64::min)))
                 .filter(|&counts| counts < self.real.counts_within(device.most_p())),
-            DeviceKind::Battery | DeviceKind::Flex => (order != Cap::default()).then_some(0),
+            _ => (order != Cap::default()).then_some(0),
         };
         self.real.pinning.iter_mut().for_each(|pinning| pinning.counts = counts);
     }

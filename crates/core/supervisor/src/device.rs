@@ -1,6 +1,7 @@
 //! The visits to one device. A *visit* reads it, and then writes for as long as something is amiss and that is permitted.
 
 mod bridging;
+mod connection;
 mod ending;
 mod halves;
 mod readings;
@@ -12,6 +13,7 @@ mod unexplained;
 mod wanted;
 mod writes;
 
+pub use connection::LimitsStatus;
 pub(crate) use wanted::Goal;
 
 use crate::ability::Ability;
@@ -223,11 +225,13 @@ pub(crate) struct DeviceVisits {
     is_probed: bool,
     polled_at: Instant,
     started_at: Instant,
+    /// Of a connection: the newest that are committed.
+    limits: Option<(feederwide_model::Session, feederwide_model::Envelope)>,
 }
 
 impl DeviceVisits {
     pub fn new(position: usize, device: &Device, timing: DeviceTiming, now: Instant) -> Self {
-        Self {
+        let visits = Self {
             device: *device,
             timing,
             rank: None,
@@ -288,7 +292,9 @@ impl DeviceVisits {
             is_probed: false,
             polled_at: now,
             started_at: now,
-        }
+            limits: None,
+        };
+        if device.is_connection() { visits.without_goals() } else { visits }
     }
 
     /// Takes from a holdover of this process what the next one needs, should that begin before the device is marked again.
@@ -325,6 +331,9 @@ impl DeviceVisits {
     }
 
     pub fn set_moved(&mut self, former: DeviceTiming) {
+        if self.device.is_connection() {
+            return;
+        }
         (self.is_moved, self.may_hold) = (true, Some(Lingering::Unknown));
         self.former_excess =
             (former.write_delay + former.longest_hold()).saturating_sub(self.timing.longest_hold());
@@ -344,6 +353,9 @@ impl DeviceVisits {
     }
 
     pub fn assign(&mut self, ordered: Goal, is_met: bool) {
+        if self.device.is_connection() {
+            return;
+        }
         if std::mem::replace(&mut self.ordered, ordered) != ordered {
             // What was shed from another setpoint may be above this one.
             (self.adjusted, self.found.is_following) = (Adjusted::default(), false);
@@ -394,7 +406,7 @@ impl DeviceVisits {
     }
 
     pub fn has_shut_formers_out(&self) -> bool {
-        self.lapse.has_shut_formers_out()
+        self.lapse.has_shut_formers_out() || self.device.is_connection()
     }
 
     pub fn is_marking(&self) -> bool {
@@ -406,7 +418,7 @@ impl DeviceVisits {
     }
 
     pub fn has_mark(&self) -> bool {
-        self.mark == Some(self.holder) && self.device.has_timer()
+        self.mark == Some(self.holder) && self.device.has_timer() && !self.device.is_connection()
     }
 
     pub fn has_timer(&self) -> bool {
@@ -494,6 +506,9 @@ impl DeviceVisits {
     }
 
     pub fn poll(&mut self, turn: &mut Turn) -> Option<Instant> {
+        if self.device.is_connection() {
+            return self.poll_connection(turn);
+        }
         let (now, terms) = (turn.now, turn.terms);
         let expected = match self.stage {
             Stage::Resting { until: at } | Stage::Retrying { at } => at,

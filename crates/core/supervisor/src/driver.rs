@@ -4,7 +4,8 @@
 //! The driver answers whose [`Claim`] the device has, and how long a setpoint [lasts](Contents::lasts) in it.
 
 use feederwide_model::{
-    Bridge, Corner, Curve, Instant, Levels, Position, Power, Resolution, Session, Setpoint, Terminals,
+    Bridge, Corner, Curve, Envelope, Instant, Levels, Position, Power, Resolution, Session, Setpoint,
+    Terminals,
 };
 use serde::{Deserialize, Serialize};
 use std::iter::zip;
@@ -36,6 +37,15 @@ pub enum Request {
         /// The next position up or down.
         to: Position,
         /// Send nothing from this time on.
+        until: Instant,
+    },
+    /// Offer a connection's client some limits, for long enough that it can poll again.
+    Limit {
+        /// The session that has committed them.
+        session: Session,
+        /// The limits. The driver lowers them to any order's.
+        limits: Envelope,
+        /// Offer nothing new from this time on.
         until: Instant,
     },
 }
@@ -172,6 +182,12 @@ pub struct Reading {
     /// Whether it may follow a session's setpoint, whatever values it has reported.
     #[serde(default)]
     pub may_follow_session: bool,
+    /// Of a connection: what its client may hold. Why it is silent is in `doubt`.
+    #[serde(default)]
+    pub client: Option<feederwide_controller::Client>,
+    /// The limits that such a client is known to follow, with the session of any that are not its default's.
+    #[serde(default)]
+    pub followed: Option<(Option<Session>, Envelope)>,
     /// What a later driver needs to know of it, and cannot ask it. It is kept in the device's record.
     #[serde(default)]
     pub memo: Option<Vec<u8>>,

@@ -43,6 +43,7 @@ mod status;
 mod stepper;
 
 pub use delivery::{Delivery, SETTLING};
+pub use device::LimitsStatus;
 pub use driver::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Service, Values, Writes,
 };
@@ -55,7 +56,8 @@ pub use status::{DeviceState, DeviceStatus};
 use device::{DeviceVisits, Goal};
 use feederwide_controller::{DeviceCondition, DeviceFacts, LeftOut, Order, Ticket};
 use feederwide_model::{
-    Device, DeviceId, DeviceKind, DeviceTiming, Instant, Leeway, Overload, Setpoint, Site, Stepper, tolerance,
+    Device, DeviceId, DeviceKind, DeviceTiming, Envelope, Instant, Leeway, Overload, Session, Setpoint, Site,
+    Stepper, tolerance,
 };
 use lapse::Lapse;
 use std::time::Duration;
@@ -63,6 +65,7 @@ use stepper::StepperVisits;
 
 /// Something for the host to do. Devices are named by their position among the bus's own, with the steppers last.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "none is kept")]
 pub enum Output {
     /// Have the driver carry this out, and hand its answer to [`Supervisor::on_answer`]. It must answer every request.
     Request(usize, Request),
@@ -251,6 +254,14 @@ impl Supervisor {
         }
         self.steppers.iter_mut().for_each(|stepper| stepper.assign(None));
         self.open = Some(ticket);
+    }
+
+    /// Takes the limits that the newest commit has for its connections, by their positions. Any other gets none.
+    pub fn limit(&mut self, session: Session, limits: &[(usize, Envelope)]) {
+        for (position, device) in self.devices.iter_mut().enumerate() {
+            device
+                .set_limits(limits.iter().find(|(own, _)| *own == position).map(|&(_, own)| (session, own)));
+        }
     }
 
     /// Says what an operator's orders ask of the device at `position` from now on.

@@ -81,6 +81,9 @@ pub struct DeviceStatus {
     /// The cap below its rating that it was last found to keep, while it has no setpoint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fallback_kw: Option<f64>,
+    /// The limits that a connection's client has said that it follows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limits: Option<crate::LimitsStatus>,
     /// Where a regulator or capacitor was last found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<Position>,
@@ -117,6 +120,8 @@ pub(crate) struct Reporter {
     /// The controller is told of a change with the answer to its next probe.
     pub has_long_timer: bool,
     pub is_polled: bool,
+    /// Of a connection.
+    pub client: Option<feederwide_controller::Client>,
     lingering: Option<Lingering>,
     outlasts_wait: bool,
     is_handed_back: bool,
@@ -136,6 +141,7 @@ impl Reporter {
             record: DeviceRecord::default(),
             has_long_timer: false,
             is_polled: false,
+            client: None,
             lingering: None,
             outlasts_wait: false,
             is_handed_back: false,
@@ -170,6 +176,7 @@ impl Reporter {
             is_polled: self.is_polled,
             is_handed_back: self.is_handed_back,
             is_cleared: self.record.is_handed_back || self.record.keeps_no_other_curve,
+            client: self.client,
         }
     }
 

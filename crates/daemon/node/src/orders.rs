@@ -79,6 +79,10 @@ impl Order {
 
     /// Refuses one that makes no sense.
     pub fn check(&self) -> Result<()> {
+        ensure!(
+            self.kind != Some(DeviceKind::Connection),
+            "an order reaches connections if it names no kind, so list them as its devices"
+        );
         let levels = usize::from(self.kw.is_some()) + usize::from(self.percent.is_some());
         match self.action {
             Action::HandBack => ensure!(levels == 0, "a hand-back has neither kw nor percent"),

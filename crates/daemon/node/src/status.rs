@@ -4,7 +4,9 @@ use crate::devices::{DeviceState, DeviceStatus};
 use crate::{StoreCounters, WireCounters};
 use feederwide_controller::{Applied, EventKind, Exceeded, HoldUp, Measured, Phase, Status};
 use feederwide_failover::{Seating, Status as FailoverStatus};
-use feederwide_model::{BusId, DeviceId, DeviceKind, Epoch, HostId, KW_PER_MW, Session, Site, Violation};
+use feederwide_model::{
+    BusId, DeviceId, DeviceKind, Epoch, Ground, HostId, KW_PER_MW, Session, Site, Violation,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
@@ -299,6 +301,22 @@ fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
             .or_else(|| {
                 (applied.unsure_positions.contains(device)).then(|| {
                     format!("device {device} has not shown a step, and may not be in position {committed}")
+                })
+            })
+    } else if applied.limits.iter().any(|limits| limits.device == *device) {
+        // The proof holds the limits that its client keeps until its next poll, and the floors of one that was silent.
+        let has_fallen_back = problem.is_some()
+            && applied.limits.iter().any(|it| it.device == *device && it.reason != Ground::Capped);
+        (has_fallen_back.then(|| format!("connection {device} may have fallen back on its floors")))
+            .or_else(|| {
+                status
+                    .order
+                    .filter(|order| order.overrides_setpoint)
+                    .map(|_| format!("an order has lowered the limits of connection {device}"))
+            })
+            .or_else(|| {
+                applied.assumed.contains(device).then(|| {
+                    format!("the limits are proved only for what connection {device} is assumed to do")
                 })
             })
     } else if applied.left_out.contains(device) {

@@ -200,14 +200,22 @@ impl Standing {
             let real = status.devices.iter().find(|real| real.device == device);
             real.is_none_or(|real| real.state == DeviceState::Following && real.problem.is_none())
         };
-        let told = status.applied.iter().flat_map(|applied| &applied.setpoints);
+        let told = status.applied.iter().flat_map(|applied| &applied.setpoints).map(|told| told.device);
+        // A client follows its former limits until it polls.
+        let limited = status.devices.iter().filter(|real| {
+            let pair = real.limits.zip(status.applied.as_ref());
+            pair.is_some_and(|(kept, applied)| kept.session == Some(applied.session))
+        });
         Self {
             session: (status.issued_unix_ms, status.session),
             phase: status.phase,
             is_buffer: status.phase == Phase::Released && status.buffering.is_some(),
             obstacle: status.cause.zip(status.reason.clone()),
             applied: status.applied.as_ref().map(|applied| (applied.issued_unix_ms, applied.session)),
-            following: told.filter(|told| is_following(told.device)).count(),
+            following: told
+                .chain(limited.map(|real| real.device))
+                .filter(|&device| is_following(device))
+                .count(),
             out_of_reach: status.devices.iter().filter(|real| real.problem.is_some()).count(),
         }
     }
@@ -224,6 +232,7 @@ fn in_words(status: &BusStatus, device: DeviceId) -> String {
     let real = status.devices.iter().find(|real| real.device == device);
     let told =
         status.applied.iter().flat_map(|applied| &applied.setpoints).find(|told| told.device == device);
+    let limits = status.applied.iter().flat_map(|applied| &applied.limits).find(|own| own.device == device);
     let order = real.and_then(|real| real.order);
     let parts = [
         real.map(|real| <&str>::from(real.state).to_owned()),
@@ -235,6 +244,10 @@ fn in_words(status: &BusStatus, device: DeviceId) -> String {
         real.and_then(|real| real.shed_kw).map(|kw| format!("held to {kw:.2} kW")),
         real.and_then(|real| real.position).map(|position| format!("at position {position}")),
         told.map(|told| format!("{:.2} kW and {:.2} kvar planned", told.p_kw, told.q_kvar)),
+        limits.map(|own| {
+            let reason = <&str>::from(own.reason);
+            format!("may export {:.2} kW and import {:.2} kW ({reason})", own.export_kw, own.import_kw)
+        }),
     ];
     let words = Vec::from_iter(parts.into_iter().flatten()).join(", ");
     if words.is_empty() { "no setpoint".to_owned() } else { words }

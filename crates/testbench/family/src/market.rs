@@ -42,7 +42,7 @@ fn vary_costs(member: &Member, draft: &mut Draft, sampler: &mut Sampler) {
             device.cost_p = match device.kind {
                 DeviceKind::Solar => -10.0 * compensation,
                 DeviceKind::Battery => TIED_BATTERY_OFFER,
-                DeviceKind::Flex => 150.0,
+                DeviceKind::Flex | DeviceKind::Connection => 150.0,
             };
         }
         device.cost_pp *= curvature[0];

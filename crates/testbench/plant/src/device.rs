@@ -15,8 +15,8 @@ use crate::store::Store;
 use feederwide_grid::Case;
 use feederwide_grid::planning::SunReading;
 use feederwide_model::{
-    Bridge, CURVE_RESPONSE_S, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, FALLBACK_RESPONSE_S,
-    Power, RELEASED_RAMP_SHARE, Session, Setpoint, VOLT_VAR_SHARE,
+    Bridge, CURVE_RESPONSE_S, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, Envelope,
+    FALLBACK_RESPONSE_S, Power, RELEASED_RAMP_SHARE, Session, Setpoint, VOLT_VAR_SHARE,
 };
 use feederwide_record::What;
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,8 @@ pub(crate) struct Unit {
     pub shed_mw: Option<f64>,
     /// What its registers keep it to without a setpoint: a limit for an inverter, and 0 for any other that is to stay idle.
     pub bound_mw: Option<f64>,
+    /// What it keeps to, if it is a connection.
+    pub limits: Envelope,
     /// What it injects at `as_of_s`.
     pub output: Power,
     as_of_s: f64,
@@ -132,9 +134,10 @@ impl Unit {
             range,
             local,
             cap_share: 1.0,
-            mode: Mode::Local,
+            mode: if device.is_connection() { Mode::Fallback } else { Mode::Local },
             shed_mw: None,
             bound_mw: None,
+            limits: device.floors(),
             output: Power::default(),
             as_of_s: 0.0,
             v_pu: 1.0,
@@ -170,7 +173,17 @@ impl Unit {
     /// A cloud does not wait for a ramp, so the output is cut to the new range at once.
     pub fn set_range(&mut self, range: DeviceRange) {
         self.range = range;
-        self.output = self.possible(self.output);
+        // A site does what it wants at once.
+        self.output = if self.device.is_connection() { self.target() } else { self.possible(self.output) };
+    }
+
+    pub fn is_connection(&self) -> bool {
+        self.device.is_connection()
+    }
+
+    pub fn set_limits(&mut self, limits: Envelope) {
+        self.limits = limits;
+        self.set_range(self.range);
     }
 
     /// Takes up `mode` at this time. Returns whether that is a change.
@@ -241,7 +254,7 @@ impl Unit {
     /// The ramp limit, as a share of the rating each second.
     fn ramp_share_s(&self) -> f64 {
         match self.device.kind {
-            DeviceKind::Solar | DeviceKind::Battery => 0.2,
+            DeviceKind::Solar | DeviceKind::Battery | DeviceKind::Connection => 0.2,
             DeviceKind::Flex => 0.05,
         }
     }
@@ -253,6 +266,9 @@ impl Unit {
     }
 
     fn target(&self) -> Power {
+        if self.device.is_connection() {
+            return self.possible(Power { p: self.range.p_ref, q: 0.0 });
+        }
         let slope = |from: f64, to: f64| ((self.v_pu - from) / (to - from)).clamp(0.0, 1.0);
         let own_p = self.device.fallback_mw.map_or(self.range.p_ref, |cap| cap.min(self.range.p_ref));
         let own_p = match self.bound_mw {
@@ -294,6 +310,7 @@ impl Unit {
             DeviceKind::Solar => (p_min.min(p_ref), p_ref),
             DeviceKind::Flex if p_min.min(p_ref) >= 0.0 => (0.0, rating),
             DeviceKind::Battery | DeviceKind::Flex => (-rating, rating),
+            DeviceKind::Connection => (-self.limits.import_mw, self.limits.export_mw),
         };
         DeviceRange { p_ref, p_min: p_min.clamp(-rating, 0.0), p_max: p_max.clamp(0.0, rating) }
     }

@@ -82,8 +82,10 @@ impl Feeder {
         } else if matches!(self.units[device].mode, Mode::Setpoint(session, _) if session == self.session) {
             self.released_again.insert(device);
         }
-        if self.units[device].steer(time_s, mode) {
-            if mode != Mode::Fallback {
+        // A connection's mode never changes, and says only that its bus has applied.
+        let is_connection = self.units[device].is_connection();
+        if self.units[device].steer(time_s, mode) || is_connection {
+            if mode != Mode::Fallback || is_connection {
                 self.ordered_s = Some(time_s);
             }
             self.sample_soon(time_s);

@@ -183,6 +183,13 @@ impl<'a> Plant<'a> {
         feeder.alter(time_s, device, |unit| unit.bound_mw = bound_mw, &problem);
     }
 
+    /// It is a connection, and takes up these limits.
+    pub fn limit(&mut self, time_s: f64, device: usize, limits: feederwide_model::Envelope) {
+        self.follow_supply(time_s);
+        let (feeder, device, problem) = self.feeder_of(device);
+        feeder.alter(time_s, device, |unit| unit.set_limits(limits), &problem);
+    }
+
     /// It has this defect from now on, or none.
     pub fn set_defect(&mut self, time_s: f64, device: usize, defect: Option<Defect>) {
         self.follow_supply(time_s);

@@ -59,7 +59,7 @@ impl Registers {
         self.run_timer(now);
         match request {
             _ if self.faults > 0 => return None,
-            Request::Read => {}
+            Request::Read | Request::Limit { .. } => {}
             Request::Write { holder, .. } if holder != self.holder => {
                 return Some(Err(Failure { cause: Cause::Outdated, writes: Writes::None }));
             }

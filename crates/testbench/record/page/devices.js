@@ -6,13 +6,19 @@ const DEVICE_CURVES = [["preferred_kw", "preferred, kW", PREFERRED], ["p_kw", "s
 const showDevicePlot = makePlot("device-plot", { height: 300, xLabel: "session", zooms: false });
 let curvesInProgress = null;
 
+function limitsInWords(frame, index) {
+  const [export_kw, import_kw] = [frame.device_export_kw[index], frame.device_import_kw[index]];
+  return Number.isNaN(export_kw) ? "at its floors" : `may export ${figure(export_kw)} kW and import ${figure(import_kw)} kW`;
+}
+
 /** One device in one session, whose number is `session`. */
 function deviceRow(frame, session, index) {
   const [id, bus, kind] = DATA.devices[index];
   const [preferred_kw, p_kw, q_kvar, from] = ["preferred_kw", "p_kw", "q_kvar", "from"].map((name) => frame[`device_${name}`][index]);
-  const curtailed_kw = kind === "solar" ? frame.device_curtailed_kw[index] : NaN;
+  const curtailed_kw = kind === "solar" || kind === "connection" ? frame.device_curtailed_kw[index] : NaN;
   const injected_kw = frame.device_injected_kw[index];
   const state = frame.off.has(index) ? "stopped by a power cut"
+    : kind === "connection" ? limitsInWords(frame, index)
     : frame.left_out.has(index) ? "out of reach"
     : frame.at_fallback.has(index) ? "at its fallback"
     : Number.isNaN(from) ? "no setpoint"
@@ -38,7 +44,7 @@ function showDevices(tree, session, frame) {
   const names = (id, bus, kind) => ["", id, bus, kind, `device ${id}`, `bus ${bus}`];
   const isWanted = ([id, bus, kind]) => isIn(tree, bus) && names(id, DATA.buses[bus].id, kind).includes(wanted);
   const rows = DATA.devices.flatMap((device, index) => (isWanted(device) ? [deviceRow(frame, session.session, index)] : []));
-  const rank = ({ index, p_kw, preferred_kw }) => (frame.left_out.has(index) ? Number.MAX_VALUE : frame.at_fallback.has(index) ? Number.MAX_VALUE / 2 : Math.abs(p_kw - preferred_kw) || 0);
+  const rank = ({ index, kind, p_kw, preferred_kw, curtailed_kw }) => (kind === "connection" ? curtailed_kw : frame.left_out.has(index) ? Number.MAX_VALUE : frame.at_fallback.has(index) ? Number.MAX_VALUE / 2 : Math.abs(p_kw - preferred_kw) || 0);
   rows.sort((a, b) => rank(b) - rank(a));
   $("devices-note").textContent = rows.length > DEVICE_ROWS_MAX ? `the first ${DEVICE_ROWS_MAX} of ${figure(rows.length)}` : count(rows.length, "device");
   showRows("devices", DEVICE_COLUMNS, rows.slice(0, DEVICE_ROWS_MAX), ({ index }) => showDeviceCurves(index));

@@ -46,6 +46,9 @@ pub struct Allowances {
     /// The length of the devices' revert timers, if that is known. It bounds the time for which a lost device needs buffers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub revert_s: Option<f64>,
+    /// How often the clients of connections poll, if that is more often than every five minutes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quick_poll_s: Option<f64>,
     /// The step of the devices' real power, if some range may hold no multiple of that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub step_mw: Option<f64>,
@@ -259,6 +262,7 @@ impl Default for Allowances {
             period_s: 300.0,
             first_issue_s: None,
             revert_s: None,
+            quick_poll_s: None,
             step_mw: None,
             started_s: None,
             withheld: Vec::new(),
@@ -274,6 +278,11 @@ impl Default for Allowances {
 }
 
 impl Allowances {
+    /// How often the clients of connections poll.
+    pub fn connection_poll_s(&self) -> f64 {
+        self.quick_poll_s.unwrap_or(300.0)
+    }
+
     /// All of the operator's orders.
     pub(crate) fn orders(&self) -> impl Iterator<Item = &crate::OrderedCap> + Clone {
         self.order.iter().chain(&self.further_orders)

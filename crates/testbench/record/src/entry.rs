@@ -2,7 +2,7 @@
 
 use crate::ChargeRow;
 use feederwide_controller::Event;
-use feederwide_model::{BusId, DeviceId, HostId, Position, Session, Setpoint};
+use feederwide_model::{BusId, DeviceId, Envelope, HostId, Position, Session, Setpoint};
 
 /// One observation by a host or by the plant.
 #[derive(Clone, Debug, PartialEq)]
@@ -17,6 +17,7 @@ pub struct Entry {
 
 /// What was observed.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "most are the large one")]
 pub enum What {
     /// The controller reported an event.
     Report(Event),
@@ -49,6 +50,8 @@ pub enum What {
     Released(DeviceId),
     /// One of the bus's devices dropped its setpoint by itself, because its revert timer ran out.
     FellBack(DeviceId),
+    /// One of its connections has taken up these limits: a session's, or else those of its default control.
+    Limited(DeviceId, Option<Session>, Envelope),
     /// One of the bus's steppers took a step for this session, and now stands here.
     Moved(DeviceId, Session, Position),
 }

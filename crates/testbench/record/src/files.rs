@@ -1,6 +1,7 @@
 //! The files of a record, written and read a row at a time.
 
 use crate::allowances::ALLOWANCES;
+use crate::envelopes::{ENVELOPES, EnvelopeRow, KEPT, KeptRow};
 use crate::timing::USAGE;
 use crate::{
     AssumedRow, ChargeRow, CorrectionRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, PositionRow,
@@ -110,7 +111,7 @@ impl Files {
         ];
         let optional = tables
             .into_iter()
-            .chain([ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED, SUMMARY])
+            .chain([ENVELOPES.0, KEPT.0, ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED, SUMMARY])
             .chain(crate::physics::FILES);
         optional.map(|name| folder.join(name)).filter(|path| path.exists()).try_for_each(fs::remove_file)?;
         let has_curves = network.has_curves();
@@ -196,6 +197,8 @@ impl Sink for Files {
                 let [lowest, highest] = [0, 1].map(|end| OrEmpty(range.map(|ends| ends[end])));
                 writeln!(self.optional(POSITIONS)?, "{time},{session},{device},{position},{lowest},{highest}")
             }
+            Row::Envelope(row) => writeln!(self.optional(ENVELOPES)?, "{row}"),
+            Row::Kept(row) => writeln!(self.optional(KEPT)?, "{row}"),
             Row::Votes(VotesRow { source, session, all, most }) => {
                 writeln!(self.optional(VOTES)?, "{source},{session},{all},{most}")
             }
@@ -222,7 +225,7 @@ pub(crate) fn read_homes(folder: &Path) -> Result<BTreeMap<BusId, HostId>, Input
         .map(BTreeMap::from_iter)
 }
 
-struct OrEmpty<T>(Option<T>);
+pub(crate) struct OrEmpty<T>(pub Option<T>);
 
 impl<T: fmt::Display> fmt::Display for OrEmpty<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -231,7 +234,7 @@ impl<T: fmt::Display> fmt::Display for OrEmpty<T> {
 }
 
 /// MW or Mvar, printed in kW or kvar.
-struct Kilo(f64);
+pub(crate) struct Kilo(pub f64);
 
 impl fmt::Display for Kilo {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -240,7 +243,7 @@ impl fmt::Display for Kilo {
 }
 
 /// A time to the microsecond. Printing it as two integers is several times faster than `{:.6}`.
-struct Seconds(f64);
+pub(crate) struct Seconds(pub f64);
 
 impl fmt::Display for Seconds {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -369,6 +372,10 @@ pub(crate) fn read_rows(
     read_optional(folder, EXCEEDED, |cells| take(EXCEEDED.0, cells[0], Row::Exceeded(exceeded(cells)?)))?;
     read_optional(folder, EXPOSED, |cells| take(EXPOSED.0, cells[0], Row::Exposed(exceeded(cells)?)))?;
     read_optional(folder, CORRECTIONS, |cells| take(CORRECTIONS.0, cells[0], correction(cells)?))?;
+    read_optional(folder, ENVELOPES, |cells| {
+        take(ENVELOPES.0, cells[0], Row::Envelope(EnvelopeRow::read(cells)?))
+    })?;
+    read_optional(folder, KEPT, |cells| take(KEPT.0, cells[0], Row::Kept(KeptRow::read(cells)?)))?;
     read_optional(folder, VOTES, |cells| take(VOTES.0, cells[0], votes(cells)?))?;
     if folder.join(POSITIONS.0).exists() {
         let mut rows = Table::open_with_optional(&folder.join(POSITIONS.0), POSITIONS.1, &POSITIONS.1[4..])?;

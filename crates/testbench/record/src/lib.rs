@@ -10,6 +10,7 @@
 mod allowances;
 mod buffers;
 mod entry;
+mod envelopes;
 mod fallbacks;
 mod files;
 mod order;
@@ -28,6 +29,7 @@ pub use allowances::{
 };
 pub use buffers::is_buffer;
 pub use entry::{Entry, What};
+pub use envelopes::{EnvelopeRow, KeptRow};
 pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, SUMMARY, write_machines};
 pub use order::OrderedCap;
 pub use physics::{Period, PhysicsFiles};

@@ -2,8 +2,9 @@
 //!
 //! A device is *served* if it has the session's setpoint within 60 s of the forecast. It is *reachable* if no fault hid
 //! it between 30 s before the forecast and the deadline. Cold sessions count, and so does leaving out a device that answers.
+//! A connection has one poll more, to take up that session's limits.
 
-use crate::{Allowances, Kind, Row, Sink};
+use crate::{Allowances, KeptRow, Kind, Row, SetpointRow, Sink};
 use feederwide_grid::{Case, InputError, Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Limit, Session, Violation};
@@ -229,8 +230,9 @@ impl<'a> ServedCounter<'a> {
                 course.is_committed |= matches!(row.kind, Kind::Decide | Kind::Release | Kind::Apply);
                 course.is_unproved |= row.is_unproved;
             }
-            Row::Setpoint(row) => {
-                let (time_s, fate) = (row.time_s?, self.fate(network.device_index(row.device)?, row.session));
+            &Row::Setpoint(SetpointRow { time_s: Some(time_s), device, session, .. })
+            | &Row::Kept(KeptRow { time_s, device, session: Some(session), .. }) => {
+                let fate = self.fate(network.device_index(device)?, session);
                 if !matches!(*fate, Fate::ToldAt(first_s) if first_s <= time_s) {
                     *fate = Fate::ToldAt(time_s);
                 }
@@ -295,7 +297,9 @@ impl<'a> ServedCounter<'a> {
         let (tree, unheard) = (&self.network.trees()[place], &Course::default());
         let course = self.sessions.get(&(place, session)).unwrap_or(unheard);
         let issued_s = course.issued_s(session, allowances);
-        let reachable = tree.devices.clone().filter(|&device| !self.is_hidden(device, issued_s, allowances));
+        let reachable = tree.devices.clone().filter(|&device| {
+            !self.is_hidden(device, issued_s, allowances) && !self.network.devices()[device].1.is_connection()
+        });
         let mut after_s =
             Vec::from_iter(reachable.map(|device| match course.devices.get(device - tree.devices.start) {
                 Some(Fate::ToldAt(time_s)) => time_s - issued_s,
@@ -313,8 +317,14 @@ impl<'a> ServedCounter<'a> {
                 _ if self.is_hidden(device, issued_s, allowances) => &mut count.hidden,
                 Fate::ToldAt(time_s) => {
                     let after_s = time_s - issued_s;
-                    last_told_s = Some(last_told_s.unwrap_or(after_s).max(after_s));
-                    if after_s <= DEADLINE.as_secs_f64() { &mut count.served } else { &mut count.late }
+                    if !self.network.devices()[device].1.is_connection() {
+                        last_told_s = Some(last_told_s.unwrap_or(after_s).max(after_s));
+                    }
+                    if after_s <= self.due_s(device, allowances) {
+                        &mut count.served
+                    } else {
+                        &mut count.late
+                    }
                 }
                 _ if !course.is_committed => &mut count.failed,
                 Fate::LeftOut => &mut count.left_out,
@@ -329,9 +339,15 @@ impl<'a> ServedCounter<'a> {
         ServedRow { source: tree.source, session, last_told_s, devices: count }
     }
 
+    /// How long after a forecast the device is to have what that commits.
+    fn due_s(&self, device: usize, allowances: &Allowances) -> f64 {
+        let is_connection = self.network.devices()[device].1.is_connection();
+        DEADLINE.as_secs_f64() + if is_connection { allowances.connection_poll_s() } else { 0.0 }
+    }
+
     fn is_hidden(&self, device: usize, issued_s: f64, allowances: &Allowances) -> bool {
+        let span_s = issued_s - NOTICE_S..issued_s + self.due_s(device, allowances);
         let (bus, device) = &self.network.devices()[device];
-        let span_s = issued_s - NOTICE_S..issued_s + DEADLINE.as_secs_f64();
         let faults = allowances.fault_times.as_ref();
         faults.is_some_and(|faults| faults.hide(self.network.sites()[*bus].bus, device.id, span_s))
     }
@@ -352,7 +368,7 @@ impl<S: Sink> Sink for (ServedCounter<'_>, S) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{AssumedRow, EventRow, ExceededRow, FaultTimes, Hit, Outage, SetpointRow};
+    use crate::{AssumedRow, EventRow, ExceededRow, FaultTimes, Hit, Outage};
     use feederwide_grid::generate::{Recipe, generate};
     use feederwide_model::Power;
 

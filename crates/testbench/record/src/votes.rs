@@ -3,7 +3,7 @@
 //! A slow session has a hundred for each bus, so they share their allocations.
 
 use feederwide_controller::{Event, LeftOut};
-use feederwide_model::{Correction, Port, Position, PositionRange, Setpoint, Violation};
+use feederwide_model::{Allotment, Correction, Port, Position, PositionRange, Setpoint, Violation};
 
 #[derive(Default)]
 pub(crate) struct OpenVotes {
@@ -19,6 +19,7 @@ pub(crate) struct OpenVotes {
     left_out: Vec<LeftOut>,
     exposed: Vec<Violation>,
     position_ranges: Vec<PositionRange>,
+    allotments: Vec<Allotment>,
 }
 
 struct Head {
@@ -27,7 +28,7 @@ struct Head {
     is_provisional: bool,
     is_unproved: bool,
     /// Where its part of each list ends, and the next vote's begins.
-    ends: [u32; 7],
+    ends: [u32; 8],
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +45,7 @@ pub(crate) struct Vote<'a> {
     pub left_out: &'a [LeftOut],
     pub exposed: &'a [Violation],
     pub position_ranges: &'a [PositionRange],
+    pub allotments: &'a [Allotment],
 }
 
 impl OpenVotes {
@@ -57,6 +59,7 @@ impl OpenVotes {
         self.left_out.extend(&event.left_out);
         self.exposed.extend(&event.exposed);
         self.position_ranges.extend(&event.position_ranges);
+        self.allotments.extend(&event.allotments);
         self.gap_shares.extend(event.gap_share.map(|share| (number, share)));
         let correction = event.correction.as_deref().copied().unwrap_or_default();
         if correction != self.correction_at(self.heads.len()) {
@@ -70,6 +73,7 @@ impl OpenVotes {
             self.left_out.len(),
             self.exposed.len(),
             self.position_ranges.len(),
+            self.allotments.len(),
         ];
         let ends = lengths.map(|end| end as u32);
         let &Event { is_provisional, is_unproved, .. } = event;
@@ -89,7 +93,7 @@ impl OpenVotes {
 
     fn at(&self, place: usize) -> Vote<'_> {
         let head = &self.heads[place];
-        let starts = self.heads[..place].last().map_or([0; 7], |before| before.ends);
+        let starts = self.heads[..place].last().map_or([0; 8], |before| before.ends);
         let part = |list: usize| starts[list] as usize..head.ends[list] as usize;
         Vote {
             time_s: head.time_s,
@@ -104,6 +108,7 @@ impl OpenVotes {
             left_out: &self.left_out[part(4)],
             exposed: &self.exposed[part(5)],
             position_ranges: &self.position_ranges[part(6)],
+            allotments: &self.allotments[part(7)],
         }
     }
 }

@@ -20,6 +20,7 @@ pub fn with_drawn_bounds(mut case: Case, seed: u64) -> Case {
                 _ if !is_changed => {}
                 DeviceKind::Solar => range.p_max = (share * range.p_ref).max(range.p_min),
                 DeviceKind::Battery => range.p_ref = range.p_min + share / 1.5 * (range.p_max - range.p_min),
+                DeviceKind::Connection => {}
                 DeviceKind::Flex => (range.p_min, range.p_max) = (0.0, 0.0),
             }
         }

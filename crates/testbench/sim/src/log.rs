@@ -33,6 +33,8 @@ pub(crate) enum HostEvent {
     Device(usize, Mode),
     /// It is held to this real power in place of its setpoint's, or no longer.
     Shed(usize, Option<f64>),
+    /// It is a connection, and has taken up these limits: a session's, or else those of its default control.
+    Limited(usize, Option<Session>, feederwide_model::Envelope),
     /// It has stopped answering this machine, or has begun to again.
     Silence(DeviceId, bool),
     /// Under an order: its registers hold its real power at or under this, or leave it free.
@@ -94,6 +96,9 @@ impl Entry {
             HostEvent::Report(event) => What::Report(*event),
             HostEvent::Device(device, mode) => mode.observed_at(network.devices()[device].1.id),
             HostEvent::Moved(stepper, session, position) => What::Moved(stepper, session, position),
+            HostEvent::Limited(device, session, limits) => {
+                What::Limited(network.devices()[device].1.id, session, limits)
+            }
             HostEvent::Metered(row) => What::Metered(row),
             HostEvent::Down(Outage::Kill) => What::Crash,
             HostEvent::Down(Outage::Lease) => What::LeaseEnded,

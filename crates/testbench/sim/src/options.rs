@@ -204,6 +204,11 @@ impl Options {
         (is_implied || self.meters == Meters::Sensors).then(sensors)
     }
 
+    /// How often the client of a connection polls: as other clients do, or else once a period, and at least every five minutes.
+    pub fn connection_poll(&self) -> Duration {
+        self.devices.poll.unwrap_or(self.period).min(feederwide_csip::LONGEST_CONNECTION_POLL)
+    }
+
     /// The faults of a run on `case`, as a script that gives the same run again.
     pub fn script(&self, case: &Case) -> Result<Script, Error> {
         Ok(self.draw_faults(case)?.0)

@@ -158,6 +158,7 @@ fn steer(
         match entry.what {
             HostEvent::Shed(device, shed_mw) => plant.shed(time_s, device, shed_mw),
             HostEvent::Bound(device, bound_mw) => plant.bound(time_s, device, bound_mw),
+            HostEvent::Limited(device, _, limits) => plant.limit(time_s, device, limits),
             HostEvent::Moved(stepper, _, position) => {
                 plant.move_stepper(time_s, entry.bus, stepper, position)
             }

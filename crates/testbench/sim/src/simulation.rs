@@ -7,7 +7,7 @@ use crate::run::{LONGEST_STRETCH, Run, Stretch};
 use crate::steering::Steering;
 use crate::{Error, Options, Summary};
 use feederwide_grid::{Case, Conditions};
-use feederwide_model::{DeviceId, Instant, Position, Session};
+use feederwide_model::{DeviceId, Envelope, Instant, Position, Session};
 use feederwide_plant::{Mode, Readings};
 use feederwide_record::Files;
 use feederwide_supervisor::DeviceStatus;
@@ -28,6 +28,7 @@ pub struct Simulation<'a> {
     modes: Vec<Mode>,
     shed_mw: Vec<Option<f64>>,
     positions: BTreeMap<DeviceId, Position>,
+    limits: BTreeMap<DeviceId, (Option<Session>, Envelope)>,
 }
 
 impl<'a> Simulation<'a> {
@@ -41,6 +42,10 @@ impl<'a> Simulation<'a> {
             steering: Steering::new(case.network()),
             modes: vec![Mode::Local; case.network().devices().len()],
             shed_mw: vec![None; case.network().devices().len()],
+            limits: (case.network().devices().iter())
+                .filter(|(_, device)| device.is_connection())
+                .map(|(_, device)| (device.id, (None, device.floors())))
+                .collect(),
             positions: case.network().steppers().map(|(_, one)| (one.id, one.position)).collect(),
         })
     }
@@ -105,6 +110,11 @@ impl<'a> Simulation<'a> {
         self.run.statuses()
     }
 
+    /// The limits that each connection keeps, with the session of any that are not its default's.
+    pub fn limits(&self) -> &BTreeMap<DeviceId, (Option<Session>, Envelope)> {
+        &self.limits
+    }
+
     /// Where each stepper stands.
     pub fn positions(&self) -> &BTreeMap<DeviceId, Position> {
         &self.positions
@@ -131,6 +141,10 @@ impl<'a> Simulation<'a> {
             }
             match entry.what {
                 HostEvent::Shed(device, shed_mw) => (self.shed_mw[device], has_news) = (shed_mw, true),
+                HostEvent::Limited(device, session, limits) => {
+                    self.limits.insert(self.run.posed.network().devices()[device].1.id, (session, limits));
+                    has_news = true;
+                }
                 HostEvent::Moved(stepper, _, to) => {
                     has_news |= self.positions.insert(stepper, to) != Some(to)
                 }

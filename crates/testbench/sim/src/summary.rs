@@ -91,6 +91,7 @@ impl Summary {
             period_s: options.period.as_secs_f64(),
             first_issue_s: Some(0.0),
             revert_s: Some(options.devices.timing.revert.as_secs_f64()),
+            quick_poll_s: Some(options.connection_poll().as_secs_f64()).filter(|&poll_s| poll_s < 300.0),
             step_mw: self.step_mw,
             started_s: Some(self.started_s),
             withheld: withheld.map(|session| session.session).collect(),

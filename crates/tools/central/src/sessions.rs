@@ -108,6 +108,8 @@ type Solved = (OptimumRow, Vec<OptimalSetpoint>, Vec<(DeviceId, Loss)>);
 
 fn solve(problem: &Problem, source: BusId, session: Session) -> Result<Solved, SolveError> {
     let started = Instant::now();
+    let posed = problem.with_bids(&problem.bids(|_, device| feederwide_model::Terms::free(device)));
+    let problem = &posed.problem();
     let optimum = optimum(problem).map_err(|stalled| SolveError::Stalled(source, session, stalled))?;
     let row = OptimumRow {
         source,

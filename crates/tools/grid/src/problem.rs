@@ -109,6 +109,18 @@ impl<'a> Problem<'a> {
         ReducedProblem { whole, devices, ranges }
     }
 
+    /// The same problem with these devices and ranges in place of its own. No offer replaces their costs.
+    pub(crate) fn with_devices(
+        self,
+        others: impl IntoIterator<Item = (usize, (Device, DeviceRange))>,
+    ) -> ReducedProblem<'a> {
+        let mut changed = self.without([]);
+        for (index, other) in others {
+            (changed.devices[index].1, changed.ranges[index]) = other;
+        }
+        changed
+    }
+
     /// The same problem, in which these devices have these caps while they have no setpoint.
     pub fn with_caps(self, caps_mw: &BTreeMap<usize, f64>) -> ReducedProblem<'a> {
         let mut changed = self.without([]);
@@ -237,7 +249,9 @@ impl<'a> Problem<'a> {
     pub fn priced_devices(&self) -> impl ExactSizeIterator<Item = (usize, Device, DeviceRange)> + use<'a> {
         let costs = &self.conditions.costs;
         self.devices().zip(self.tree.devices.clone()).map(|((bus, device, range), index)| {
-            (bus, costs.get(&index).map_or(*device, |offer| offer.of(*device)), range)
+            // A connection that has been posed has its offer in its costs.
+            let is_posed = self.network.devices()[index].1.kind != device.kind;
+            (bus, costs.get(&index).filter(|_| !is_posed).map_or(*device, |offer| offer.of(*device)), range)
         })
     }
 

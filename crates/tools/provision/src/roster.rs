@@ -45,6 +45,9 @@ pub struct Roster {
     /// The flexible loads.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub flex: BTreeSet<DeviceId>,
+    /// The connections.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub connections: BTreeSet<DeviceId>,
 }
 
 /// A host, as far as a publisher knows it.
@@ -119,11 +122,12 @@ impl Division<'_> {
         let unsupplied = self.case.unsupplied().clone();
         let all = Vec::from_iter(0..self.host_of.len());
         let batteries = self.batteries_at(&all);
-        let [solar, flex] = [DeviceKind::Solar, DeviceKind::Flex].map(|kind| {
-            let devices = self.case.sites().iter().flat_map(|site| &site.devices);
-            devices.filter(|device| device.kind == kind).map(|device| device.id).collect()
-        });
-        let roster = Roster { hosts, buses, unsupplied, batteries, solar, flex };
+        let [solar, flex, connections] =
+            [DeviceKind::Solar, DeviceKind::Flex, DeviceKind::Connection].map(|kind| {
+                let devices = self.case.sites().iter().flat_map(|site| &site.devices);
+                devices.filter(|device| device.kind == kind).map(|device| device.id).collect()
+            });
+        let roster = Roster { hosts, buses, unsupplied, batteries, solar, flex, connections };
         files::write_json(&dir.join(ROSTER_FILE), &roster, PUBLIC)?;
         files::write_json(&dir.join(LOADS_FILE), &self.loaded_among(&all), PUBLIC)?;
 

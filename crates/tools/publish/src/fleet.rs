@@ -25,6 +25,7 @@ pub struct Fleet {
     pub batteries: BTreeSet<DeviceId>,
     /// Likewise.
     pub solar: BTreeSet<DeviceId>,
+    connections: BTreeSet<DeviceId>,
     flex: BTreeSet<DeviceId>,
     /// The buses with supply that have a load in every session of the case.
     pub(crate) loaded: BTreeSet<BusId>,
@@ -58,7 +59,7 @@ impl Fleet {
     }
 
     fn read_hosts(dir: &Path, is_wanted: fn(&Recipient) -> bool) -> Result<Self> {
-        let Roster { hosts, buses, unsupplied, batteries, solar, flex } = Roster::read(dir)?;
+        let Roster { hosts, buses, unsupplied, batteries, solar, flex, connections } = Roster::read(dir)?;
         let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(is_wanted));
         let places = hosts.iter().map(|host| host.number).zip(0..).collect();
         let loaded = &Roster::read_loaded(dir)? & &buses.iter().map(|wanted| wanted.bus).collect();
@@ -70,6 +71,7 @@ impl Fleet {
             unsupplied,
             batteries,
             solar,
+            connections,
             flex,
             loaded,
             renumberings: Renumberings::read(dir)?,
@@ -164,13 +166,17 @@ impl Fleet {
         match device {
             _ if self.solar.contains(&device) => DeviceKind::Solar,
             _ if self.flex.contains(&device) => DeviceKind::Flex,
+            _ if self.connections.contains(&device) => DeviceKind::Connection,
             _ => DeviceKind::Battery,
         }
     }
 
     /// Whether that is certain. An early release's roster lists only the batteries that have a capacity.
     pub(crate) fn knows_kind_of(&self, device: DeviceId) -> bool {
-        !self.solar.is_empty() || !self.flex.is_empty() || self.batteries.contains(&device)
+        !self.solar.is_empty()
+            || !self.flex.is_empty()
+            || !self.connections.is_empty()
+            || self.batteries.contains(&device)
     }
 
     /// The buses whose home is the host at `place`.

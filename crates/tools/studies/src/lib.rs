@@ -33,6 +33,10 @@ struct Sunny<'a> {
 }
 
 fn sunny_trees(case: &Case) -> Result<Vec<Sunny<'_>>, StudyError> {
+    if case.has_connections() {
+        let why = "the studies take no connections: give their solar plants as devices of the kind `solar`";
+        return Err(StudyError::Unfit(why.into()));
+    }
     let of_tree = |tree| {
         let all = case.sessions().map(|session| (session, case.problem(tree, session)));
         Sunny { tree, sessions: all.filter(|(_, problem)| problem.solar_available_mw() > 0.0).collect() }

@@ -135,7 +135,7 @@ fn range(dice: &mut impl Rng, device: &Device) -> DeviceRange {
     match device.kind {
         DeviceKind::Solar => DeviceRange { p_ref: part, p_min: 0.0, p_max: part },
         DeviceKind::Battery => DeviceRange { p_ref: 0.0, p_min: -device.s_max_mva, p_max: part },
-        DeviceKind::Flex => DeviceRange { p_ref: -part / 2.0, p_min: -part, p_max: -part / 4.0 },
+        _ => DeviceRange { p_ref: -part / 2.0, p_min: -part, p_max: -part / 4.0 },
     }
 }
 

@@ -39,7 +39,7 @@ impl Held {
         ends.map(|Power { p, q }| {
             let p = match device.kind {
                 DeviceKind::Solar => p.min(forecast.p_ref).max(0.0),
-                DeviceKind::Battery | DeviceKind::Flex => p,
+                DeviceKind::Battery | DeviceKind::Flex | DeviceKind::Connection => p,
             };
             Power { p, q: device.q_per_p.map_or(q, |ratio| ratio * p) }
         })

@@ -18,7 +18,7 @@
 use super::{Devices, LeftOut, Sensitivity};
 use feederwide_agreement::Stance;
 use feederwide_model::{
-    Correction, DeviceRange, Forecast, InjectionRange, Power, Resolution, Setpoint, Site,
+    Allotment, Bid, Correction, DeviceRange, Forecast, InjectionRange, Power, Resolution, Setpoint, Site,
 };
 use feederwide_solver::Estimate;
 
@@ -36,6 +36,9 @@ pub(crate) struct Problem {
     /// The ranges for the solver.
     pub narrowed: Vec<DeviceRange>,
     pub left_out: Vec<LeftOut>,
+    /// The connections, by their places. The site and the forecast have each as it is [posed](Bid::posed).
+    pub bids: Vec<(usize, Bid)>,
+    is_assumed: bool,
     pub stance: Stance,
     pub correction: Correction,
     /// `None` for a device that gets no setpoint.
@@ -56,9 +59,17 @@ impl Devices {
             wiring.position_ranges = self.position_ranges();
         }
         let (mut narrowed, mut resolutions, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
-        let mut parts = Vec::new();
+        let (mut parts, mut bids) = (Vec::new(), Vec::new());
         for (place, (device, range)) in site.devices.iter_mut().zip(&mut forecast.ranges).enumerate() {
             *device = forecast.costs.get(&place).map_or(*device, |offer| offer.of(*device));
+            if let Some(terms) = self.terms(place, device) {
+                let bid = Bid::new(device, *range, terms);
+                (*device, *range) = bid.posed(forecast.energy_price);
+                bids.push((place, bid));
+                narrowed.push(*range);
+                resolutions.push(None);
+                continue;
+            }
             let resolution = self.states[place].resolution().filter(|_| !self.is_buffer);
             // A device whose published limits leave nothing of its range is left out too.
             let usable = resolution.and_then(|mut resolution| {
@@ -90,13 +101,16 @@ impl Devices {
         for (place, part) in parts {
             narrowed_site.get_or_insert_with(|| site.clone()).devices[place] = part;
         }
+        let (stance, is_assumed) = (self.stance(), self.is_assuming || self.are_too_wide);
         Problem {
             site,
             narrowed_site,
             forecast,
             narrowed,
             left_out,
-            stance: self.stance(),
+            bids,
+            is_assumed,
+            stance,
             correction,
             resolutions,
         }
@@ -108,10 +122,29 @@ impl Problem {
         self.resolutions[device].is_none()
     }
 
-    /// What the devices that are left out may do, by their places, where that is more than one point.
+    /// What the solver keeps room for, by the devices' places: what those that are left out may do, and each connection's tube.
     pub fn ranges(&self) -> Vec<(usize, InjectionRange)> {
-        let uncertain = self.left_out.iter().filter(|one| !one.range.is_point());
-        uncertain.map(|one| (one.device, one.range)).collect()
+        self.ranges_with(|_, bid| bid.tube(0.0))
+    }
+
+    /// The same with what each connection may really do, if these `injections` are committed.
+    pub fn proved_ranges(&self, injections: &[Power]) -> Vec<(usize, InjectionRange)> {
+        self.ranges_with(|place, bid| bid.proved(injections[place].p))
+    }
+
+    /// Those that are more than one point.
+    fn ranges_with(&self, of_bid: impl Fn(usize, &Bid) -> InjectionRange) -> Vec<(usize, InjectionRange)> {
+        let left_out = self.left_out.iter().map(|one| (one.device, one.range));
+        let all = left_out.chain(self.bids.iter().map(|(place, bid)| (*place, of_bid(*place, bid))));
+        all.filter(|(_, range)| !range.is_point()).collect()
+    }
+
+    /// What each connection gets, for these [`injections`](Self::injections).
+    pub fn allotments(&self, injections: &[Power]) -> Vec<Allotment> {
+        self.bids
+            .iter()
+            .map(|(place, bid)| bid.allot(*place, injections[*place].p, self.is_assumed))
+            .collect()
     }
 
     /// The places of the batteries that have two rates.

@@ -124,6 +124,7 @@ impl Strategy {
             room_cuts: self.room.step,
             bound_tries: self.bounds.ladder.step,
             restarts: self.attempt.restarts,
+            ..Advice::default()
         }
     }
 }

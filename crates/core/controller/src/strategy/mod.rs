@@ -8,9 +8,11 @@ mod branches;
 mod findings;
 mod guesses;
 mod ladder;
+mod narrowing;
 mod time_left;
 pub(crate) mod timetable;
 
+pub(crate) use narrowing::Narrower;
 pub(crate) use time_left::TimeLeft;
 
 use bounds::Bounds;

@@ -389,6 +389,7 @@ impl Feeder {
             Action::Sequel(..)
             | Action::Shed(_)
             | Action::Allow(_)
+            | Action::Limit(..)
             | Action::ProbeDevices
             | Action::HandOver(_)
             | Action::AwaitTurn(..) => {}

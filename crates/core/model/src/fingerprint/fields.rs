@@ -70,6 +70,7 @@ impl Bytes {
             cost_pp,
             cost_qq,
             fallback_mw,
+            fallback_import_mw,
             control,
             // Only a device publishes that, and no bundle has it.
             cone: _,
@@ -81,6 +82,7 @@ impl Bytes {
         if !control.is_fixed() {
             self.add(control);
         }
+        self.add_some(fallback_import_mw);
     }
 
     fn add_wiring(

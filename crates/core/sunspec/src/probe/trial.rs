@@ -104,7 +104,7 @@ fn setpoint(device: &Device, Reading { resolution, terminals, soc, .. }: &Readin
     let p = match device.kind {
         DeviceKind::Solar => terminals.map_or(device.s_max_mva, |at| at.power.p.max(0.0)) / 2.0,
         DeviceKind::Battery if *soc > Some(0.5) => step,
-        DeviceKind::Battery | DeviceKind::Flex => -step,
+        _ => -step,
     };
     let on_a_step = |wanted: f64, levels: Option<Levels>| {
         levels.map_or(0.0, |Levels { step, least, most }| (wanted.clamp(least, most) / step).round() * step)

@@ -40,7 +40,7 @@ impl DeviceVisits {
         let drop = match (self.device.kind, reading.cap_mw) {
             (DeviceKind::Battery, _) => p,
             (DeviceKind::Solar, Some(cap_mw)) if cap_mw < p => p - cap_mw,
-            (DeviceKind::Solar | DeviceKind::Flex, _) => return false,
+            (DeviceKind::Solar | DeviceKind::Flex | DeviceKind::Connection, _) => return false,
         };
         let helps = |must_rise: bool, drop: f64| {
             (if must_rise { -drop } else { drop }) > ACCURACY_SHARE * self.device.s_max_mva

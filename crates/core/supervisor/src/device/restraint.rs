@@ -370,6 +370,9 @@ impl DeviceVisits {
     }
 
     pub fn order_status(&self, now: Instant) -> Option<OrderStatus> {
+        if self.device.is_connection() {
+            return self.order_status_of_connection();
+        }
         let (status, record) = (&self.reporter.status, &self.reporter.record);
         let cap = self
             .restrained
@@ -397,7 +400,7 @@ impl DeviceVisits {
             DeviceKind::Solar => {
                 record.cap_mw.and(self.found.cap_mw).is_some_and(|mw| self.is_within_cap(mw))
             }
-            DeviceKind::Battery | DeviceKind::Flex => self.found.rests_idle,
+            _ => self.found.rests_idle,
         };
         let is_kept_from = |mw| self.restrained.bars_setpoints() || !self.is_within_cap(mw);
         let overrides_setpoint = match self.ordered {

@@ -2,7 +2,7 @@
 
 use super::{DevicesConfig, RelayConfig, UnitDriver};
 use feederwide_controller::Method;
-use feederwide_csip::LONGEST_POLL;
+use feederwide_csip::{LONGEST_CONNECTION_POLL, LONGEST_POLL};
 use feederwide_model::{Policy, Session};
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -60,31 +60,45 @@ pub struct CsipConfig {
     /// One with its private key.
     pub key: PathBuf,
     /// How often clients are asked to poll, and to post readings.
-    pub poll_s: PollSeconds,
+    pub poll_s: PollSeconds<{ LONGEST_POLL.as_secs() }>,
+    /// The same for the clients of connections.
+    #[serde(skip_serializing_if = "PollSeconds::is_most")]
+    pub connection_poll_s: PollSeconds<{ LONGEST_CONNECTION_POLL.as_secs() }>,
 }
 
 impl Default for CsipConfig {
     fn default() -> Self {
-        Self { certificate: "csip.pem".into(), key: "csip.key".into(), poll_s: PollSeconds(10) }
+        Self {
+            certificate: "csip.pem".into(),
+            key: "csip.key".into(),
+            poll_s: PollSeconds(10),
+            connection_poll_s: PollSeconds(LONGEST_CONNECTION_POLL.as_secs()),
+        }
     }
 }
 
-/// From 1 to [`LONGEST_POLL`].
+/// From 1 to `MOST`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "u64")]
-pub struct PollSeconds(u64);
+pub struct PollSeconds<const MOST: u64>(u64);
 
-impl TryFrom<u64> for PollSeconds {
+impl<const MOST: u64> PollSeconds<MOST> {
+    fn is_most(&self) -> bool {
+        self.0 == MOST
+    }
+}
+
+impl<const MOST: u64> TryFrom<u64> for PollSeconds<MOST> {
     type Error = String;
 
     fn try_from(seconds: u64) -> Result<Self, String> {
-        let range = 1..=LONGEST_POLL.as_secs();
+        let range = 1..=MOST;
         range.contains(&seconds).then_some(Self(seconds)).ok_or_else(|| format!("it must be in {range:?}"))
     }
 }
 
-impl From<PollSeconds> for Duration {
-    fn from(seconds: PollSeconds) -> Self {
+impl<const MOST: u64> From<PollSeconds<MOST>> for Duration {
+    fn from(seconds: PollSeconds<MOST>) -> Self {
         Self::from_secs(seconds.0)
     }
 }

@@ -362,6 +362,12 @@ impl SunSpecConfig {
         }
         for device in sites.iter().flat_map(|site| &site.devices) {
             ensure!(listed.contains(&device.id), "devices.units: device {} is missing", device.id);
+            ensure!(
+                !device.is_connection()
+                    || self.unit_of(device.id).is_some_and(|it| it.driver == UnitDriver::Csip),
+                "device {} is a connection, whose limits only the driver `csip` can carry",
+                device.id
+            );
             let is_timed = device.has_timer()
                 || self.unit_of(device.id).is_some_and(|it| it.driver == UnitDriver::Sunspec);
             ensure!(

@@ -34,8 +34,9 @@ pub trait Driver: Send {
 pub(crate) fn configured(bundle: &Bundle, clients: &Clients) -> Result<Option<Box<dyn Driver>>, BundleError> {
     let DevicesConfig::Sunspec(config) = &bundle.config.devices else { return Ok(None) };
     let csip = Identity::read(bundle)?.zip(bundle.config.csip());
-    let csip =
-        csip.map(|(identity, own)| csip::Csip::new(identity, clients, config.timing(), own.poll_s.into()));
+    let csip = csip.map(|(identity, own)| {
+        csip::Csip::new(identity, clients, config.timing(), [own.poll_s.into(), own.connection_poll_s.into()])
+    });
     Ok(Some(Box::new(bundled::Bundled::new(without_turned_meters(config.clone(), &bundle.part), csip))))
 }
 

@@ -42,6 +42,9 @@ pub(super) fn rows_of(bus: &BusStatus, models: &[Device], unix_s: f64, span_s: f
             (row.planned_kw, row.planned_kvar) = (Some(told.p_kw), Some(told.q_kvar));
         }
     }
+    for limits in bus.newest_part().iter().flat_map(|part| &part.limits) {
+        devices.entry(limits.device).or_insert(blank);
+    }
     for device in &bus.devices {
         let row = devices.entry(device.device).or_insert(blank);
         (row.state, row.told_kw) = (Some(device.state.into()), device.held_kw);
@@ -53,6 +56,9 @@ pub(super) fn rows_of(bus: &BusStatus, models: &[Device], unix_s: f64, span_s: f
         let status = bus.devices.iter().find(|status| status.device == model.id);
         (row.kind, row.why) = (Some(model.kind.into()), Some(why(bus, status)));
         row.available_kw = bus.preferred_mw.get(place).filter(|_| is_forecast_fresh).map(|mw| mw * KW_PER_MW);
+        if model.is_connection() {
+            note_limits(row, bus, model.id, status);
+        }
         if model.kind == DeviceKind::Solar {
             row.curtailed_kw = curtailed_kw(row, model).filter(|_| !status.is_some_and(is_out_of_reach));
         }
@@ -67,6 +73,29 @@ pub(super) fn rows_of(bus: &BusStatus, models: &[Device], unix_s: f64, span_s: f
     });
     let named = |(device, row)| Row { device: Some(device), ..row };
     meter.into_iter().chain(devices.into_iter().map(named)).collect()
+}
+
+/// A connection is told the limit on the side that its forecast leans to, with the reason that its session gave.
+fn note_limits(row: &mut Row, bus: &BusStatus, device: DeviceId, status: Option<&DeviceStatus>) {
+    let is_importing = row.available_kw.is_some_and(|kw| kw < 0.0);
+    let signed = |export_kw: f64, import_kw: f64| if is_importing { -import_kw } else { export_kw };
+    let committed = bus
+        .newest_part()
+        .and_then(|part| Some((part.session, part.limits.iter().find(|it| it.device == device)?)));
+    let followed = status.and_then(|status| status.limits);
+    row.planned_kw = committed.map(|(_, limits)| signed(limits.export_kw, limits.import_kw));
+    row.told_kw = followed.map(|limits| signed(limits.export_kw, limits.import_kw));
+    row.session = followed.map_or(committed.map(|(session, _)| session), |limits| limits.session);
+    row.curtailed_kw = row
+        .available_kw
+        .zip(row.told_kw)
+        .filter(|_| !is_importing)
+        .map(|(kw, limit_kw)| (kw - limit_kw).max(0.0));
+    match (row.why, committed) {
+        (Some("setpoint"), Some((_, limits))) => row.why = Some(limits.reason.into()),
+        (Some("changeover" | "setpoint" | "old_setpoint"), _) => row.why = Some("old_limits"),
+        _ => {}
+    }
 }
 
 fn is_out_of_reach(status: &DeviceStatus) -> bool {

@@ -546,6 +546,7 @@ components:
                   limit: { type: string, enum: [v_max, v_min, i_max, import_max, export_max] }
                   excess: { type: number, description: "The proved bound on the excess: per unit, as a share of the rating, or in MW." }
             setpoints: { type: array, items: { $ref: "#/components/schemas/Setpoint" } }
+            limits: { type: array, items: { $ref: "#/components/schemas/Limits" }, description: Those committed for its connections. }
             positions:
               type: object
               description: By number, the committed position of each regulator and capacitor that the bus commands.
@@ -625,6 +626,15 @@ components:
         most_q_kvar: { type: number, description: "The most reactive power on that curve, either way." }
         most_injected_kvar: { type: number, description: "The most that it injects there, if that is less." }
         widening_pu: { type: array, items: { type: number }, description: "By how much that curve's dead band is wider than usual, below and above, if it is." }
+    Limits:
+      type: object
+      required: [export_kw, import_kw]
+      properties:
+        device: { type: integer, description: In a commit. }
+        reason: { enum: [asked, rising, shared, floor, capped], description: In a commit. }
+        session: { type: [integer, "null"], description: "Of a device: the session that committed them, or null for its default control." }
+        export_kw: { type: number }
+        import_kw: { type: number }
     Device:
       type: object
       required: [device, state, age_s, problem, failures]
@@ -653,6 +663,7 @@ components:
         soc: { type: number, description: "A battery's state of charge at the last visit, from 0 to 1." }
         shed_kw: { type: [number, "null"], description: "The real power that it is held to in place of its setpoint's, because a line is overloaded or its voltage is at a limit." }
         held_kw: { type: number, description: "The real power that its last reading showed it held to or under: by a setpoint, shedding, an order or its fallback cap. Absent if nothing of the node's holds it, or if it did not answer." }
+        limits: { $ref: "#/components/schemas/Limits" }
         kept_kw: { type: number, description: "The real power, or the cap on it, of a setpoint that it had when its bus started, and still follows." }
         was_found_following: { type: boolean, description: "Whether it had a setpoint when its bus started, and has had no order since. The proof is then void once it does not follow that." }
         drops_idle_connections: { type: [boolean, "null"], description: "Whether it closes an idle connection, once that has been tested. If not, a paused virtual machine can make a late write." }

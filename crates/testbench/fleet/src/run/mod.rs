@@ -68,6 +68,9 @@ impl<'a> Run<'a> {
     ///
     /// Each run draws its own addresses, so that several can share a machine.
     pub fn new(case: &'a Case, processes: usize, mut options: Options) -> Result<Self> {
+        if case.has_connections() {
+            bail!("`run` has no clients for connections, so use `sim`");
+        }
         let (block, port) = (rand::random_range(1..=200), rand::random_range(10_000..30_000));
         let division = Division::new(case, Host::on_loopback(processes, block, port))?;
         let division = if options.failover { division.with_standbys()? } else { division };

@@ -84,6 +84,7 @@ impl Frame {
         devices: &[DeviceEnd],
         periods: &BTreeMap<(BusId, Session), Period>,
     ) -> Self {
+        let has_connections = case.has_connections();
         let (mut kept, mut trees) = (<(Columns, Lists)>::default(), Vec::new());
         for (history @ &History { tree, .. }, shown) in histories.iter().zip(shown) {
             let (columns, lists) = if shown.is_some() { &mut kept } else { &mut Default::default() };
@@ -114,6 +115,9 @@ impl Frame {
             }
             let (period, solar_curtailed_mw) =
                 (periods.get(&(tree.source, session)), add_devices(&problem, ends, columns));
+            if has_connections {
+                add_limits(history, session, columns);
+            }
             let [available_kwh, curtailed_kwh] = [problem.solar_available_mw(), solar_curtailed_mw]
                 .map(|mw| KW_PER_MW * mw / SESSIONS_AN_HOUR);
             let applied_s = history.first_where(session, |event| event.kind == Kind::Apply);
@@ -159,11 +163,12 @@ fn step_of(event: &Event) -> &'static str {
 fn add_devices(problem: &Problem, ends: &[DeviceEnd], columns: &mut Columns) -> f64 {
     let mut total_mw = 0.0;
     for ((_, device, range), &DeviceEnd { control, output }) in problem.devices().zip(ends) {
-        let curtailed_mw = if device.kind == DeviceKind::Solar && control != Control::Off {
-            (range.p_ref - output.p).max(0.0)
-        } else {
-            0.0
-        };
+        let curtailed_mw =
+            if matches!(device.kind, DeviceKind::Solar | DeviceKind::Connection) && control != Control::Off {
+                (range.p_ref - output.p).max(0.0)
+            } else {
+                0.0
+            };
         total_mw += curtailed_mw;
         let [from, p, q] = match control {
             Control::Setpoint(from, Power { p, q }) => [from.0.into(), p, q],
@@ -182,6 +187,18 @@ fn add_devices(problem: &Problem, ends: &[DeviceEnd], columns: &mut Columns) -> 
         columns.entry("device_from".into()).or_default().push(from);
     }
     total_mw
+}
+
+/// Adds the newest limits that each of the tree's connections has been given.
+fn add_limits(history: &History, session: Session, columns: &mut Columns) {
+    for device in 0..history.tree.devices.len() {
+        let newest =
+            history.sessions.range(..=session).rev().find_map(|(_, own)| own.allotments.get(&device));
+        let limits_mw = newest.map_or([f64::NAN; 2], |own| [own.limits.export_mw, own.limits.import_mw]);
+        for (name, mw) in ["device_export_kw", "device_import_kw"].into_iter().zip(limits_mw) {
+            columns.entry(name.into()).or_default().push(KW_PER_MW * mw);
+        }
+    }
 }
 
 /// Adds the tree's voltages and loadings to the columns that end in `label`. They are those of the `period`, if it has any.

@@ -80,7 +80,14 @@ fn devices_obey(history: &History, own: &SessionHistory, span_s: Range<f64>) -> 
     let is_lost = |&(time_s, device): &(f64, usize)| {
         told_s[device].is_some_and(|told_s| (told_s..span_s.end).contains(&time_s))
     };
-    (0..told_s.len()).all(|device| told_s[device].is_some() || own.left_out.contains(&device))
+    let keeps_limits = |device| {
+        let one = own.allotments.get(&device).filter(|one| !one.is_assumed);
+        one.is_some_and(|one| {
+            super::envelopes::kept(history, device, span_s.clone()).all(|row| one.span().contains(row.limits))
+        })
+    };
+    (0..told_s.len())
+        .all(|device| told_s[device].is_some() || own.left_out.contains(&device) || keeps_limits(device))
         && !history.fallbacks.iter().any(is_lost)
         && !own
             .ranges

@@ -38,6 +38,9 @@ impl<'a> Completion<'a> {
             if over_s <= due_s || !is_buffer(history.case.network(), index, is_left_out, has_released) {
                 waits.push(Wait { bus, device: None, over_s });
                 let served = history.case.network().devices_at(index).filter(|&device| !is_left_out(device));
+                // No bus waits for a connection's client.
+                let served =
+                    served.filter(|&device| !history.case.network().devices()[device].1.is_connection());
                 let served = served.map(|device| device - tree.devices.start);
                 waits.extend(served.map(|device| Wait { bus, device: Some(device), over_s: told[device] }));
             }

@@ -6,6 +6,7 @@
 
 mod applied;
 mod completion;
+mod envelopes;
 mod faults;
 mod left_out;
 mod marks;
@@ -182,6 +183,7 @@ fn judge(histories: &[History], allowances: &Allowances, progress: Progress) -> 
         verdict
             .breaches
             .extend(allowances.orders().filter_map(|order| orders::check(history, order, faults)));
+        verdict.breaches.extend(envelopes::check(history, allowances, faults));
         verdict.breaches.extend(applied::check(history, allowances));
         verdict.longest_changeover_s = verdict.longest_changeover_s.max(longest_changeover_s);
     }

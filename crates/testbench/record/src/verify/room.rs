@@ -42,6 +42,21 @@ pub fn corner(ranges: &[InjectionRange], direction: Power) -> Vec<Power> {
     ranges.iter().map(farthest).collect()
 }
 
+/// One for each device: those of a session that `count`, those of its `connections`, and otherwise its `committed` setpoints.
+pub fn all_ranges(
+    own: &SessionHistory,
+    connections: &BTreeMap<usize, InjectionRange>,
+    problem: Problem,
+    committed: &[Power],
+    count: fn(&RecordedRange) -> bool,
+) -> Vec<InjectionRange> {
+    let range = |(at, (_, device, _))| {
+        let left_out = own.ranges.get(&at).filter(|range| count(range)).map(|range| range.of(device));
+        left_out.or(connections.get(&at).copied()).unwrap_or(InjectionRange::point(committed[at]))
+    };
+    problem.devices().enumerate().map(range).collect()
+}
+
 pub struct Enclosure<'a> {
     problem: Problem<'a>,
     ranges: Vec<InjectionRange>,
@@ -61,19 +76,13 @@ impl<'a> Enclosure<'a> {
     /// Of those ranges of a session that `count`, beside its `committed` setpoints. Nothing without ranges, or near collapse.
     pub fn new(
         own: &SessionHistory,
+        connections: &BTreeMap<usize, InjectionRange>,
         problem: Problem<'a>,
         committed: &[Power],
         count: fn(&RecordedRange) -> bool,
     ) -> Option<Self> {
-        let range = |(at, (_, device, _))| {
-            own.ranges
-                .get(&at)
-                .filter(|range| count(range))
-                .map_or(InjectionRange::point(committed[at]), |range| range.of(device))
-        };
         let corners = positions::corners(own, problem);
-        let ranges = own.has_ranges().then(|| Vec::from_iter(problem.devices().enumerate().map(range)))?;
-        let whole = ranges;
+        let whole = own.has_ranges().then(|| all_ranges(own, connections, problem, committed, count))?;
         let (ranges, buses) = wide::MOST_SWINGS_PU.into_iter().find_map(|most_pu| {
             let ranges = wide::shrunk(problem, &whole, most_pu);
             positions::enclose_legs(problem, &ranges, &corners).map(|buses| (ranges, buses))

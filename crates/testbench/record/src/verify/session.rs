@@ -4,13 +4,13 @@ use super::completion::Completion;
 use super::room::Enclosure;
 use super::timeline::SessionHistory;
 use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S, SessionRow};
-use super::{marks, positions, ranges};
+use super::{envelopes, marks, positions, ranges};
 use crate::{AFTERMATH_S, Kind, TreeAllowances};
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
 use feederwide_model::{
-    Device, DeviceKind, DeviceRange, Limit, Power, Resolution, STEEPEST_SLOPE, Session, Setpoint, Violation,
-    tolerance,
+    Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Resolution, STEEPEST_SLOPE, Session,
+    Setpoint, Violation, tolerance,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -49,7 +49,17 @@ pub fn judge(
             *range = steps.reaching_a_level(device, device.within_sun(*range));
         }
     }
-    let as_given = Problem::new(history.case.network(), history.tree, &assumed);
+    let unposed = Problem::new(history.case.network(), history.tree, &assumed);
+    let bids = unposed.bids(|at, device| own.terms(at, device));
+    let with_bids = unposed.with_bids(&bids);
+    let as_given = with_bids.problem();
+    let tubes = own.allotments.iter().filter(|(_, one)| !one.is_assumed);
+    let connections = ConnectionRanges {
+        proved: own.ranges_of_connections(unposed, |one, _| one.span()),
+        new: own.ranges_of_connections(unposed, |one, _| one.limits.into()),
+        at_floors: own.ranges_of_connections(unposed, |one, device| one.limits.min(device.floors()).into()),
+        planned: tubes.map(|(at, one)| (*at, bids[at].tube(one.expected_mw))).collect(),
+    };
     let capped = as_given.with_caps(&own.other_caps);
     let at_fallbacks = capped.problem().without(own.left_out.iter().copied());
     let posed =
@@ -63,8 +73,17 @@ pub fn judge(
     let unassumed =
         if has_assumptions && !is_exact(&optimum) { central::optimum(&whole).ok().flatten() } else { None };
     let in_tree = &allowances.in_tree(source);
-    let mut check =
-        SessionCheck { history, own, problem, session, allowances, in_tree, faults, breaches: Vec::new() };
+    let mut check = SessionCheck {
+        history,
+        own,
+        connections,
+        problem,
+        session,
+        allowances,
+        in_tree,
+        faults,
+        breaches: Vec::new(),
+    };
     let places = optimum.iter().flat_map(|optimum| optimum.physical.binding_at());
     let mut row = SessionRow {
         source,
@@ -100,9 +119,21 @@ pub fn judge(
     (row, check.breaches)
 }
 
+/// By the tree's own indices.
+struct ConnectionRanges {
+    /// What each may do.
+    proved: BTreeMap<usize, InjectionRange>,
+    /// The same once it has its new limits, and if it had only its floors.
+    new: BTreeMap<usize, InjectionRange>,
+    at_floors: BTreeMap<usize, InjectionRange>,
+    /// What the optimum keeps room for.
+    planned: BTreeMap<usize, InjectionRange>,
+}
+
 struct SessionCheck<'a> {
     history: &'a History<'a>,
     own: &'a SessionHistory,
+    connections: ConnectionRanges,
     /// As it was posed: without what the session did without.
     problem: Problem<'a>,
     session: Session,
@@ -132,6 +163,7 @@ impl SessionCheck<'_> {
             self.check_marks(as_given, start_s);
             self.check_needless_marks();
             self.check_ranges(as_given.without_targets());
+            self.check_new_limits(as_given.without_targets());
             [row.import_room_kw, row.export_room_kw] = self.room_kw().unwrap_or_default();
             row.curve_error_pu = self.check_curves();
             let completion = Completion::of(self.history, self.session, start_s);
@@ -263,7 +295,9 @@ impl SessionCheck<'_> {
         row.gap_percent = Some(100.0 * gap);
         if gap > self.allowed_gap()
             && let Some(enclosure) =
-                Enclosure::new(self.own, problem, &powers(&setpoints), |range| !range.is_assumed)
+                Enclosure::new(self.own, &self.connections.planned, problem, &powers(&setpoints), |range| {
+                    !range.is_assumed
+                })
         {
             let mut least_costs = enclosure.least_costs();
             while gap > self.allowed_gap()
@@ -302,8 +336,8 @@ impl SessionCheck<'_> {
                 "limits are declared to be exposed, although no device was left out",
             );
         }
-        let enclosure =
-            Enclosure::new(self.own, as_given, &powers(&self.committed_setpoints().ok()?), |_| true)?;
+        let committed = powers(&self.committed_setpoints().ok()?);
+        let enclosure = Enclosure::new(self.own, &self.connections.proved, as_given, &committed, |_| true)?;
         let declared = enclosure.overstated(self.own.exposed.iter().copied(), &unnarrowed)?;
         self.breach(
             Promise::Converged,
@@ -316,7 +350,10 @@ impl SessionCheck<'_> {
     fn check_needless_marks(&mut self) -> Option<()> {
         self.own.exposed.iter().find(|mark| mark.limit == Limit::Current)?;
         let committed = powers(&self.committed_setpoints().ok()?);
-        let (bus, excess) = Enclosure::new(self.own, self.problem, &committed, |range| !range.is_assumed)?
+        let (bus, excess) =
+            Enclosure::new(self.own, &self.connections.proved, self.problem, &committed, |range| {
+                !range.is_assumed
+            })?
             .needless_overload()?;
         let detail = format!(
             "left-out devices can take the line to bus {bus} {:.0}% over its rating, although other setpoints protect it",
@@ -334,7 +371,8 @@ impl SessionCheck<'_> {
             self.breach(Promise::Converged, fault);
         }
         let (committed, corners) = (powers(&setpoints), positions::corners(self.own, as_given));
-        let outcomes = ranges::outcomes(self.own, as_given, &committed);
+        let mut outcomes = ranges::outcomes(self.own, as_given, &committed);
+        outcomes.extend(self.corners_of_connections(as_given, &committed));
         let moved = corners.iter().map(|at| as_given.with_positions(at));
         let moved =
             moved.flat_map(|problem| outcomes.iter().chain([&committed]).map(move |at| (problem, at)));
@@ -356,8 +394,42 @@ impl SessionCheck<'_> {
         if let Some(fault) = fault {
             self.breach(
                 Promise::Converged,
-                format!("the proof fails for what a left-out device may do: {fault}"),
+                format!(
+                    "the proof fails for what a left-out device{} may do: {fault}",
+                    if self.own.allotments.is_empty() { "" } else { " or a connection" }
+                ),
             );
+        }
+    }
+
+    /// No mark excuses new limits that break a limit of the network which the floors would keep.
+    fn check_new_limits(&mut self, problem: Problem) -> Option<()> {
+        self.own.exposed.first().filter(|_| !self.connections.new.is_empty())?;
+        let committed = powers(&self.committed_setpoints().ok()?);
+        let [new, at_floors] = [&self.connections.new, &self.connections.at_floors].map(|own| {
+            super::room::all_ranges(self.own, own, problem, &committed, |range| !range.is_assumed)
+        });
+        let excess = envelopes::needless_excess(problem, &new, &at_floors)?;
+        self.breach(
+            Promise::Converged,
+            format!("under the new limits alone {excess:#}, although the floors keep that"),
+        );
+        Some(())
+    }
+
+    /// Those at which the connections and the left-out devices may break a limit.
+    fn corners_of_connections(&self, problem: Problem, committed: &[Power]) -> Vec<Vec<Power>> {
+        let marks = self.own.exceeded.iter().chain(&self.own.exposed);
+        let marks = BTreeMap::from_iter(marks.map(|one| ((one.bus, one.limit), one.tolerances())));
+        let declared =
+            |bus: usize, kind| f64::from(*marks.get(&(problem.sites()[bus].bus, kind)).unwrap_or(&1));
+        let ranges =
+            super::room::all_ranges(self.own, &self.connections.proved, problem, committed, |range| {
+                !range.is_assumed
+            });
+        match self.connections.proved.is_empty() {
+            true => Vec::new(),
+            false => envelopes::suspect_corners(problem, &ranges, declared),
         }
     }
 
@@ -445,7 +517,9 @@ impl SessionCheck<'_> {
             }
         }
         for (at, (_, device, range)) in self.problem.devices().enumerate() {
-            if self.own.left_out.contains(&at) {
+            if let Some(p) = self.own.allotments.get(&at).map(|one| one.expected_mw) {
+                setpoints[at] = Some(Power { p, q: device.q_per_p.unwrap_or(0.0) * p }.into());
+            } else if self.own.left_out.contains(&at) {
                 setpoints[at] = Some(device.nearest(range, Power::default()).into());
             }
         }

@@ -2,11 +2,13 @@
 
 use super::{Breach, NEVER, Promise};
 use crate::{
-    AssumedRow, CorrectionRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow,
-    RecordedRange, Row, SetpointRow,
+    AssumedRow, CorrectionRow, EnvelopeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, KeptRow, Kind,
+    PositionRow, RecordedRange, Row, SetpointRow,
 };
 use feederwide_grid::{Case, Tree};
-use feederwide_model::{BusId, Correction, DeviceId, HostId, Position, Session, Setpoint, Violation};
+use feederwide_model::{
+    Allotment, BusId, Correction, DeviceId, HostId, Position, Session, Setpoint, Violation,
+};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -92,6 +94,8 @@ pub struct SessionHistory {
     pub other_caps: BTreeMap<usize, f64>,
     /// What each of them may do, if the record says.
     pub ranges: BTreeMap<usize, RecordedRange>,
+    /// What it gave each connection.
+    pub allotments: BTreeMap<usize, Allotment>,
     /// The buses that solved on their provisional forecasts, likewise.
     pub provisional: BTreeSet<usize>,
     /// How measurements had corrected the buses' models, by the network's indices.
@@ -112,7 +116,7 @@ pub struct SessionHistory {
 impl SessionHistory {
     /// Whether its commit has any, of a device or of a stepper.
     pub fn has_ranges(&self) -> bool {
-        !(self.ranges.is_empty() && self.position_ranges.is_empty())
+        !(self.ranges.is_empty() && self.position_ranges.is_empty() && self.allotments.is_empty())
     }
 }
 
@@ -127,6 +131,8 @@ pub struct History<'a> {
     pub changes: Vec<(f64, usize, Change)>,
     /// When devices fell back, each with the tree's own index.
     pub fallbacks: Vec<(f64, usize)>,
+    /// By the tree's own index, the limits that each connection has taken up, in order of time.
+    pub kept: BTreeMap<usize, Vec<KeptRow>>,
     /// The steps that steppers took.
     pub steps: Vec<PositionRow>,
     pub end_s: f64,
@@ -186,6 +192,7 @@ impl<'a> Timeline<'a> {
             moves: Vec::new(),
             changes: Vec::new(),
             fallbacks: Vec::new(),
+            kept: BTreeMap::new(),
             steps: Vec::new(),
             end_s: f64::NEG_INFINITY,
         };
@@ -243,6 +250,14 @@ impl<'a> Timeline<'a> {
                     .or_default()
                     .corrections
                     .insert(history.tree.buses.start + bus, correction);
+            }
+            Row::Envelope(EnvelopeRow { session, device, allotment }) => {
+                let (history, device) = self.find_connection(device)?;
+                history.sessions.entry(session).or_default().allotments.insert(device, allotment);
+            }
+            Row::Kept(row) => {
+                let (history, device) = self.find_connection(row.device)?;
+                history.kept.entry(device).or_default().push(row);
             }
             Row::Position(row) => self.add_position(row)?,
             Row::Charge(_) | Row::Votes(_) => {}
@@ -321,9 +336,20 @@ impl<'a> Timeline<'a> {
         Ok((&mut self.histories[tree], device - network.trees()[tree].devices.start))
     }
 
+    fn find_connection(&mut self, id: DeviceId) -> Result<(&mut History<'a>, usize), String> {
+        let (history, device) = self.find_device(id)?;
+        let is_one = history.case.network().devices()[history.tree.devices.start + device].1.is_connection();
+        if is_one {
+            Ok((history, device))
+        } else {
+            Err(format!("device {id} has limits, but is no connection"))
+        }
+    }
+
     pub fn finish(mut self) -> Vec<History<'a>> {
         for history in &mut self.histories {
             history.moves.sort_by(|a, b| a.time_s.total_cmp(&b.time_s));
+            history.kept.values_mut().for_each(|rows| rows.sort_by(|a, b| a.time_s.total_cmp(&b.time_s)));
             history.changes.sort_by(|a, b| a.0.total_cmp(&b.0));
         }
         self.histories

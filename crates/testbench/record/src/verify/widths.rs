@@ -164,7 +164,7 @@ fn believed(device: &Device, forecast: DeviceRange, mw: f64) -> Power {
     let p = match device.kind {
         DeviceKind::Solar if device.fallback_mw.is_some_and(|cap_mw| mw > cap_mw) => forecast.p_ref,
         DeviceKind::Solar => 0.0,
-        DeviceKind::Battery | DeviceKind::Flex => mw,
+        DeviceKind::Battery | DeviceKind::Flex | DeviceKind::Connection => mw,
     };
     Power { p, q: device.q_per_p.unwrap_or(0.0) * p }
 }
@@ -173,7 +173,7 @@ fn anything(device: &Device, forecast: DeviceRange) -> Vec<Power> {
     let rating = device.s_max_mva;
     let [least, most] = match device.kind {
         DeviceKind::Solar => [0.0, forecast.p_ref],
-        DeviceKind::Battery | DeviceKind::Flex => [-rating, rating],
+        DeviceKind::Battery | DeviceKind::Flex | DeviceKind::Connection => [-rating, rating],
     };
     vec![Power { p: least, q: -rating }, Power { p: most, q: rating }]
 }

@@ -45,7 +45,7 @@ impl Machine {
         queue: &mut EventQueue,
     ) -> bool {
         // A client is never asked, and it is its polls that get lost.
-        if self.world.poll.is_none() && self.plight.loses(device, request) {
+        if self.poll_of(device).is_none() && self.plight.loses(device, request) {
             self.answer(asker, Err(Failure::silence(request)));
             return true;
         }

@@ -33,7 +33,7 @@ pub(crate) struct Equipment {
     /// What each machine's driver last read from each.
     last_read: BTreeMap<(HostId, usize), Contents>,
     /// The index in the case of the first.
-    first: usize,
+    pub(super) first: usize,
     /// What the log last said that each sheds to.
     shed_mw: Vec<Option<f64>>,
     /// Likewise what bounds each, once there has been an order.

@@ -10,6 +10,7 @@ mod disk;
 mod driver;
 mod faults;
 mod inspector;
+mod limited;
 mod operator;
 mod outages;
 mod outputs;
@@ -135,6 +136,8 @@ pub(crate) struct World {
     pub ends_former_copies: bool,
     pub request_time: Duration,
     pub poll: Option<Duration>,
+    /// How often the client of a connection polls.
+    pub connection_poll: Duration,
     pub resolution: feederwide_model::Resolution,
     pub bug: Option<Bug>,
 }
@@ -151,6 +154,7 @@ impl World {
             ends_former_copies: true,
             request_time: options.devices.request_time,
             poll: options.devices.poll,
+            connection_poll: options.connection_poll(),
             resolution: options.devices.resolution,
             bug: options.bug,
         }

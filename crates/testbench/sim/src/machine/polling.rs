@@ -4,10 +4,13 @@
 //! and keeps a control that has vanished from the list.
 
 use super::Machine;
+use super::faults::meant;
+use super::limited::LimitedClient;
 use crate::engine::{EventQueue, Input};
+use crate::log::HostEvent;
 use feederwide_csip::{EndDevice, Offer, Purpose, Report, Setup, UNVISITED};
 use feederwide_host::Asker;
-use feederwide_model::{DeviceId, HostId, Instant};
+use feederwide_model::{DeviceId, Envelope, HostId, Instant};
 use feederwide_plant::Registers;
 use feederwide_supervisor::{Change, Claim, Failure, Request};
 use rand::Rng;
@@ -21,6 +24,10 @@ pub(crate) enum Exchange {
     Poll,
     /// That host's controls, the limit of its default control, and its time in seconds.
     Controls(HostId, Vec<Offer>, Option<f64>, i64),
+    /// The same for a connection.
+    Limits(HostId, Vec<Offer>, Envelope, i64),
+    /// Its control may have ended.
+    Ended,
     Reports(Vec<(u64, Report)>),
 }
 
@@ -32,6 +39,7 @@ pub(super) type Servers = BTreeMap<DeviceId, (EndDevice, Instant)>;
 pub(super) struct PollingClient {
     following: Option<Offer>,
     seen: BTreeSet<u64>,
+    limited: Option<LimitedClient>,
 }
 
 impl PollingClient {
@@ -64,7 +72,7 @@ impl PollingClient {
                 Change::Hold(session, setpoint, Some(offer.power.p).filter(|&p| p != setpoint.told_p()))
             }
             Purpose::Parking => Change::Park(offer.power),
-            Purpose::Cover => Change::Release,
+            Purpose::Cover | Purpose::Limits(..) => Change::Release,
         });
         Some(Report::Started)
     }
@@ -73,13 +81,20 @@ impl PollingClient {
 impl Machine {
     /// Has the clients of its own devices begin to poll, each at another moment.
     pub fn start_clients(&mut self, queue: &mut EventQueue) {
-        let Some(poll) = self.world.poll.filter(|_| !self.is_spare) else { return };
-        for &device in self.atlas.targets.keys() {
+        for &device in self.atlas.targets.keys().filter(|_| !self.is_spare) {
+            let Some(poll) = self.poll_of(device) else { continue };
             if self.atlas.home_of(self.atlas.devices[&device].0) == self.number {
                 let first = queue.now + poll.mul_f64(self.random.random());
                 queue.schedule(first, Input::Polling(device, Exchange::Due.into()));
             }
         }
+    }
+
+    /// How often the client of a device polls, if it has one.
+    pub(super) fn poll_of(&self, device: DeviceId) -> Option<Duration> {
+        let is_connection =
+            self.atlas.targets.get(&device).is_some_and(|target| target.device.is_connection());
+        if is_connection { Some(self.world.connection_poll) } else { self.world.poll }
     }
 
     /// Answers a request, if the device has a client. Returns whether it has.
@@ -90,7 +105,7 @@ impl Machine {
         request: Request,
         queue: &mut EventQueue,
     ) -> bool {
-        let (Some(poll), Some(target)) = (self.world.poll, self.atlas.targets.get(&device)) else {
+        let (Some(poll), Some(target)) = (self.poll_of(device), self.atlas.targets.get(&device)) else {
             return false;
         };
         if asker.only_caps() {
@@ -133,7 +148,7 @@ impl Machine {
         let server = server.filter(|(_, serves_until)| is_reached && now < *serves_until);
         match (exchange, server) {
             (Exchange::Due, _) => {
-                queue.schedule(queue.now + self.world.poll.expect("clients poll"), input(Exchange::Due));
+                queue.schedule(queue.now + self.poll_of(device).expect("clients poll"), input(Exchange::Due));
                 for host in self.atlas.candidates[&bus].clone() {
                     if self.can_poll(device, host, queue.now) {
                         self.reach(host, input(Exchange::Poll), Duration::ZERO, queue);
@@ -147,12 +162,11 @@ impl Machine {
                 }
                 let default_mw = server.fetch_default();
                 let time_s = server.time(now).wall.as_micros().div_euclid(1_000_000);
-                let controls = Exchange::Controls(
-                    self.number,
-                    server.fetch_controls(|_, _| true, now),
-                    default_mw,
-                    time_s,
-                );
+                let offers = server.fetch_controls(|_, _| true, now);
+                let controls = match server.default_limits() {
+                    Some(default) => Exchange::Limits(self.number, offers, default, time_s),
+                    None => Exchange::Controls(self.number, offers, default_mw, time_s),
+                };
                 self.reach(home, input(controls), Duration::ZERO, queue);
             }
             (Exchange::Controls(host, offers, default_mw, time_s), _) => {
@@ -168,11 +182,37 @@ impl Machine {
                 self.note_device_changes(self.place_of(bus), queue);
                 self.reach(host, input(Exchange::Reports(reports)), Duration::ZERO, queue);
             }
+            (Exchange::Limits(host, offers, default, time_s), _) => {
+                if !self.can_poll(device, host, queue.now) {
+                    return;
+                }
+                let client = self.limited_client(device);
+                let reports = client.take(offers, default, time_s, queue.now);
+                client.ends_at().into_iter().for_each(|at| queue.schedule(at, input(Exchange::Ended)));
+                self.note_limits(device, queue);
+                self.reach(host, input(Exchange::Reports(reports)), Duration::ZERO, queue);
+            }
+            (Exchange::Ended, _) => self.note_limits(device, queue),
             (Exchange::Reports(reports), Some((server, _))) => {
                 reports.into_iter().for_each(|(id, report)| server.take_report(id, report, None, now))
             }
             (Exchange::Poll | Exchange::Reports(_), None) => {}
         }
+    }
+
+    fn limited_client(&mut self, device: DeviceId) -> &mut LimitedClient {
+        let floors = self.atlas.targets[&device].device.floors();
+        self.clients.entry(device).or_default().limited.get_or_insert_with(|| LimitedClient::new(floors))
+    }
+
+    fn note_limits(&mut self, device: DeviceId, queue: &mut EventQueue) {
+        let Some((session, limits)) = self.limited_client(device).take_change(queue.now) else { return };
+        let (bus, position) = self.atlas.devices[&device];
+        let index = self.equipment(bus).first + position;
+        queue.log_at_device(
+            self.buses[self.place_of(bus)].index,
+            HostEvent::Limited(index, session.map(meant), limits),
+        );
     }
 
     fn can_poll(&mut self, device: DeviceId, host: HostId, now: Instant) -> bool {

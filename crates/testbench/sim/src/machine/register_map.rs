@@ -429,7 +429,7 @@ impl RegisterMap {
                 Some(Change::Hold(Session(0), power.into(), None))
             }
             Request::Write { change, .. } => Some(change),
-            Request::Read | Request::Step { .. } => None,
+            Request::Read | Request::Step { .. } | Request::Limit { .. } => None,
         };
         match change {
             Some(Change::Hold(session, setpoint, shed_mw)) => {

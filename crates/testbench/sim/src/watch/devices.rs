@@ -84,6 +84,7 @@ impl<'a> Devices<'a> {
         let (told_mw, (_, device)) = (self.told_mw[device], self.network.devices()[device]);
         match device.kind {
             DeviceKind::Solar => (0.0..told_mw).contains(&shed_mw),
+            DeviceKind::Connection => false,
             DeviceKind::Flex => told_mw < shed_mw && shed_mw <= 0.0,
             DeviceKind::Battery => told_mw < shed_mw && shed_mw <= device.most_p(),
         }

@@ -96,7 +96,8 @@ impl<'a> OrderWatch<'a> {
                 .bound_mw
                 .map_or_else(|| is_too_small_to_pass(order, device), |mw| order.allows(device, mw)),
         };
-        if order.devices.contains(&device.id) && !span_s.is_empty() && !obeys {
+        // The record shows what a connection keeps.
+        if order.devices.contains(&device.id) && !span_s.is_empty() && !obeys && !device.is_connection() {
             match order.lapses.iter_mut().rfind(|(id, last)| *id == device.id && last.end == span_s.start) {
                 Some((_, last)) => last.end = span_s.end,
                 None => order.lapses.push((device.id, span_s)),

@@ -15,6 +15,7 @@ mod dark;
 mod dark_checks;
 mod delivery;
 mod devices;
+mod envelopes;
 mod failover;
 mod fairness;
 mod flows;

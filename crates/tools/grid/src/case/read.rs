@@ -253,9 +253,9 @@ pub(super) fn read_line([r, x, i_max]: [Cell; 3], phases: Option<&PhaseSpec>) ->
 }
 
 /// A limit on reactive power, which must lie on this `side` of 0.
-fn read_q_limit(cell: Cell, side: f64, q_per_p: Cell) -> Result<Option<f64>, InputError> {
+fn read_q_limit(cell: Cell, side: f64, has_ratio: bool) -> Result<Option<f64>, InputError> {
     match cell.optional(Cell::number)? {
-        Some(_) if !q_per_p.is_empty() => Err(cell.error("but must be empty, since q_per_p is given")),
+        Some(_) if has_ratio => Err(cell.error("but must be empty, since q_per_p is given")),
         Some(kvar) if kvar * side < 0.0 => Err(cell.error("but the range of reactive power must include 0")),
         kvar => Ok(kvar.map(|kvar| kvar / KW_PER_MW)),
     }
@@ -267,7 +267,7 @@ fn read_devices(
     buses: &mut Buses,
     referred: &BTreeMap<BusId, f64>,
 ) -> Result<Vec<(DeviceId, Charge)>, InputError> {
-    let mut table: Table<15> =
+    let mut table: Table<16> =
         open(path, &DEVICES.1, &[&OPTIONAL_DEVICE_COLUMNS[..], &[CONNECTION]].concat())?;
     let [least_kva, most_kva] =
         [Device::RATINGS_MVA.start(), Device::RATINGS_MVA.end()].map(|mva| mva * KW_PER_MW);
@@ -275,7 +275,8 @@ fn read_devices(
     while let Some([id, bus, kind, s_max, q_per_p, cost_p, cost_pp, cost_qq, optional @ ..]) =
         table.next_row()?
     {
-        let [fallback, capacity, soc, control, q_min, q_max, connection] = optional;
+        let [fallback, capacity, soc, control, q_min, q_max, fallback_import, connection] = optional;
+        let is_connection = kind.text()? == "connection";
         let device = Device {
             cone: None,
             id: DeviceId(id.integer()?),
@@ -283,16 +284,18 @@ fn read_devices(
                 "solar" => DeviceKind::Solar,
                 "battery" => DeviceKind::Battery,
                 "flex" => DeviceKind::Flex,
-                _ => return Err(kind.error("but must be solar, battery or flex")),
+                "connection" => DeviceKind::Connection,
+                _ => return Err(kind.error("but must be solar, battery or flex, or else connection")),
             },
             s_max_mva: s_max.within(least_kva..=most_kva)? / KW_PER_MW,
             q_per_p: q_per_p.optional(|ratio| ratio.within(Device::RATIOS))?,
-            q_min_mvar: read_q_limit(q_min, -1.0, q_per_p)?,
-            q_max_mvar: read_q_limit(q_max, 1.0, q_per_p)?,
+            q_min_mvar: read_q_limit(q_min, -1.0, !q_per_p.is_empty() && !is_connection)?,
+            q_max_mvar: read_q_limit(q_max, 1.0, !q_per_p.is_empty() && !is_connection)?,
             cost_p: cost_p.number()?,
             cost_pp: cost_pp.non_negative()?,
             cost_qq: cost_qq.non_negative()?,
             fallback_mw: fallback.optional(Cell::number)?.map(|kw| kw / KW_PER_MW),
+            fallback_import_mw: fallback_import.optional(Cell::non_negative)?.map(|kw| kw / KW_PER_MW),
             control: match control.optional(Cell::text)? {
                 None | Some("fixed") => ControlMode::Fixed,
                 Some("curve") => ControlMode::Curve,
@@ -300,6 +303,7 @@ fn read_devices(
                 Some(_) => return Err(control.error("but must be fixed or curve, or else untimed")),
             },
         };
+        let device = super::connections::checked(device, [fallback, fallback_import, control, cost_p])?;
         if let Some(earlier) = rows.insert(device.id, id.row()) {
             return Err(repeated(id, earlier));
         }

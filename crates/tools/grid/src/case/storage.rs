@@ -99,6 +99,9 @@ impl Case {
             let index = self.network.device_index(id).ok_or_else(|| unknown(device, DEVICES.0))?;
             let (need_mwh, due_hour) = match self.network.devices()[index].1.kind {
                 DeviceKind::Solar => return Err(device.error("which is solar, and so stores nothing")),
+                DeviceKind::Connection => {
+                    return Err(device.error("which is a connection, and so cannot be planned"));
+                }
                 DeviceKind::Battery => expect_blank(&[need, due], "a battery").map(|()| (None, None))?,
                 DeviceKind::Flex => (Some(need.positive()? / KW_PER_MW), Some(due.within(0.0..=24.0)?)),
             };

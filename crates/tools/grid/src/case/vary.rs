@@ -52,7 +52,8 @@ impl Case {
     /// The same case, with every device in [`ControlMode::Curve`].
     pub fn with_curves(self) -> Self {
         self.with_each_bus(|spec| {
-            spec.devices.iter_mut().for_each(|device| device.control = ControlMode::Curve)
+            let dispatched = spec.devices.iter_mut().filter(|device| !device.is_connection());
+            dispatched.for_each(|device| device.control = ControlMode::Curve)
         })
     }
 }

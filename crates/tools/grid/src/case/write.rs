@@ -144,6 +144,7 @@ impl Case {
             self.network.devices().iter().any(|(_, one)| one.control != ControlMode::Fixed),
             any(|one| one.q_min_mvar),
             any(|one| one.q_max_mvar),
+            any(|one| one.fallback_import_mw),
         ];
         let needed = has_values.iter().rposition(|&has_value| has_value).map_or(0, |last| last + 1);
         let columns = [&DEVICES.1[..], &OPTIONAL_DEVICE_COLUMNS[..needed]].concat();
@@ -159,7 +160,8 @@ impl Case {
                 <&str>::from(device.control).to_owned(),
             ]);
             row.extend(
-                [device.q_min_mvar, device.q_max_mvar].map(|limit| limit.map(kilo).unwrap_or_default()),
+                [device.q_min_mvar, device.q_max_mvar, device.fallback_import_mw]
+                    .map(|limit| limit.map(kilo).unwrap_or_default()),
             );
             row.truncate(columns.len());
             row.extend(site.wiring.as_ref().map(|wiring| wiring.connections[&device.id].to_string()));

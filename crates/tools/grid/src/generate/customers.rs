@@ -43,6 +43,7 @@ pub(super) fn priced_device(id: DeviceId, kind: DeviceKind, s_max_mva: f64, samp
         DeviceKind::Battery => (95.0, 60.0),
         DeviceKind::Flex => (170.0, 80.0),
         DeviceKind::Solar => (-15.0, 10.0),
+        DeviceKind::Connection => (15.0, 10.0),
     };
     Device {
         q_per_p: (kind == DeviceKind::Flex).then_some(0.2),

@@ -51,6 +51,7 @@ impl<'a> Day<'a> {
             DeviceKind::Solar => solar(device, clear_sky(hour) * usual_sun),
             DeviceKind::Battery => battery(device, 0.5),
             DeviceKind::Flex => flex(device, share),
+            DeviceKind::Connection => unreachable!("connections are made of the devices of a finished case"),
         });
         let loads = self.peaks.iter().map(|peak| Power { p: peak.p * share, q: peak.q * share });
         Conditions { loads: loads.collect(), ranges: ranges.collect(), ..Conditions::default() }
@@ -68,6 +69,7 @@ impl<'a> Day<'a> {
         let ranges = devices.map(|((bus, device), phase)| match device.kind {
             DeviceKind::Solar => solar(device, clear_sky(hour) * self.through_cloud(*bus, slot)),
             DeviceKind::Battery => battery(device, 0.5 + 0.5 * (TAU * (hour - 10.0) / 24.0 + phase).sin()),
+            DeviceKind::Connection => unreachable!("connections are made of the devices of a finished case"),
             DeviceKind::Flex => flex(device, demand(hour) * sampler.factor(0.1)),
         });
         let energy_price = price(hour_of(slot - slot % (SLOTS_AN_HOUR / 2)));

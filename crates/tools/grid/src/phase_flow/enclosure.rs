@@ -104,7 +104,7 @@ impl Problem<'_> {
         )
     }
 
-    fn settled(&self, setpoints: &[Power]) -> Option<Vec<Bus>> {
+    pub(super) fn settled(&self, setpoints: &[Power]) -> Option<Vec<Bus>> {
         settle(if self.is_unbalanced() { self.buses(setpoints) } else { self.single_phases(setpoints) })
     }
 

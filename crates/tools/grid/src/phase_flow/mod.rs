@@ -4,6 +4,7 @@
 //! takes the voltage drops that those currents cause. [`Wiring`] has the equations. Starting from the voltages without
 //! load, the sweeps reach the high-voltage solution if there is one.
 
+mod corner;
 mod enclosure;
 mod polygon;
 

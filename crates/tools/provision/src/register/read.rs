@@ -229,6 +229,12 @@ impl<'a> Cells<'a> {
             }
             return self.client(device).map(Entry::Device);
         }
+        if described.kind.as_deref() == Some("connection") {
+            let why = format!(
+                "but the case has device {device} as a connection, whose limits only `csip` can carry"
+            );
+            return Err(self.get("driver").error(why));
+        }
         let (address, unit) = self.place()?;
         if !described.is_stepper {
             let (driver, serial) = (self.driver()?, self.serial()?);

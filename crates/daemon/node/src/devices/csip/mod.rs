@@ -106,12 +106,13 @@ pub(super) struct Csip {
     clients: Clients,
     ports: Arc<Ports>,
     timing: DeviceTiming,
-    poll: Duration,
+    /// For a device, and for a connection.
+    polls: [Duration; 2],
 }
 
 impl Csip {
-    pub fn new(identity: Identity, clients: &Clients, timing: DeviceTiming, poll: Duration) -> Self {
-        Self { clients: clients.clone(), ports: Ports::new(identity, clients.clone()).into(), timing, poll }
+    pub fn new(identity: Identity, clients: &Clients, timing: DeviceTiming, polls: [Duration; 2]) -> Self {
+        Self { clients: clients.clone(), ports: Ports::new(identity, clients.clone()).into(), timing, polls }
     }
 
     pub fn device(
@@ -121,7 +122,8 @@ impl Csip {
         requests: mpsc::Receiver<(Request, Extension)>,
         answers: Answers,
     ) -> impl Future<Output = ()> + use<> {
-        let setup = Setup { device, timing: self.timing, poll: self.poll };
+        let setup =
+            Setup { device, timing: self.timing, poll: self.polls[usize::from(device.is_connection())] };
         let lfdi = unit.lfdi().expect("a checked bundle names each client");
         // With the same bundle this is a new term of the lease, and the controls of the last may be stale.
         let reloaded = self.clients.serving(lfdi).filter(|former| !Arc::ptr_eq(&former.ports, &self.ports));
@@ -260,7 +262,7 @@ mod tests {
     #[tokio::test]
     async fn a_client_is_no_longer_served_once_the_lease_has_ended() {
         let (clients, lfdi, id) = (Clients::default(), Lfdi::default(), DeviceId(4));
-        let csip = Csip::new(Identity::self_signed(), &clients, DeviceTiming::default(), UNVISITED);
+        let csip = Csip::new(Identity::self_signed(), &clients, DeviceTiming::default(), [UNVISITED; 2]);
         let (address, serial) = (([127, 0, 0, 1], 0).into(), Some(lfdi.to_string()));
         let unit = SunSpecUnit { device: id, driver: UnitDriver::Csip, address, unit: None, serial };
         let ((requests, asked), (answers, mut news)) = (mpsc::channel(1), mpsc::unbounded_channel());

@@ -70,7 +70,7 @@ pub(super) fn build(plan: &Plan, sampler: &mut Sampler) -> Vec<BusSpec> {
 
 fn most_help_mw(device: &Device) -> f64 {
     match device.kind {
-        DeviceKind::Solar => 0.0,
+        DeviceKind::Solar | DeviceKind::Connection => 0.0,
         DeviceKind::Battery => device.s_max_mva,
         DeviceKind::Flex => 0.63 * device.s_max_mva,
     }

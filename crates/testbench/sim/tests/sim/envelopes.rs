@@ -1,0 +1,113 @@
+//! Connections, which get limits on their export and import.
+
+use crate::{breaches, clean_sweep, passed, script, with_script};
+use feederwide_channel::LinkLayout;
+use feederwide_grid::Case;
+use feederwide_grid::generate::{Recipe, generate_region};
+use feederwide_model::{Allotment, Ground, Limit, Session};
+use feederwide_record::{Record, Served, verify};
+use feederwide_sim::{Options, as_shipped, small_failover_scenario, small_scenario};
+
+/// Some streets at noon, whose homes are within `margin_mw` of their forecasts.
+fn streets(share: f64, margin_mw: f64, sessions: usize) -> Case {
+    let recipe = Recipe { buses: 160, depth: 16, sessions, start_hour: 11.5, seed: 1, ..Recipe::default() };
+    generate_region(&recipe, 1).unwrap().with_connections(share, margin_mw, 1)
+}
+
+fn real(options: Options) -> Options {
+    Options { machines: Some(3), layout: LinkLayout::Real, ..options }
+}
+
+fn allotments(record: &Record, session: u32) -> impl Iterator<Item = Allotment> {
+    record.envelopes.iter().filter(move |row| row.session == Session(session)).map(|row| row.allotment)
+}
+
+#[test]
+fn homes_that_poll_every_five_minutes_share_their_streets_with_dispatched_devices() {
+    let (case, options) = (streets(0.8, 0.0005, 3), real(Options::default()));
+    let trial = passed(&case, &options);
+    let verdict = verify(&case, &trial.record, &trial.summary.allowances(&options)).unwrap();
+    assert!(Served::total(&verdict.served).share() > 0.97 && !trial.record.setpoints.is_empty());
+    assert!(allotments(&trial.record, 3).any(|one| one.ground == Ground::Shared));
+    assert!(allotments(&trial.record, 3).any(|one| one.limits.export_mw > 0.004));
+    assert!(trial.record.exposed.iter().all(|row| row.session < Session(3)), "{:?}", trial.record.exposed);
+}
+
+#[test]
+fn verify_finds_the_corner_at_which_wider_limits_break_a_street() {
+    let case = streets(1.0, 0.0005, 1);
+    let mut record = passed(&case, &real(Options::default())).record;
+    for row in &mut record.envelopes {
+        let (_, device) = case.network().devices()[case.network().device_index(row.device).unwrap()];
+        row.allotment.terms.held.most = device.unlimited();
+    }
+    let found = breaches(&case, &record);
+    assert!(found.iter().any(|breach| breach.detail.contains("or a connection may do")), "{found:?}");
+}
+
+#[test]
+fn verify_finds_a_client_that_keeps_what_was_not_proved_and_a_limit_below_its_floor() {
+    let case = streets(1.0, 0.0005, 2);
+    let record = passed(&case, &real(Options::default())).record;
+    let is_found = |spoil: fn(&mut Record), words: &str| {
+        let mut spoilt = record.clone();
+        spoil(&mut spoilt);
+        breaches(&case, &spoilt).iter().any(|breach| breach.detail.contains(words))
+    };
+    assert!(is_found(|record| record.kept[0].limits.export_mw += 0.001, "has not proved"));
+    assert!(is_found(|record| record.envelopes[0].allotment.limits.export_mw = 0.0, "below its floors"));
+}
+
+#[test]
+fn floors_that_cannot_be_kept_whatever_the_homes_do_are_marked_where_they_fail() {
+    let record = passed(&streets(1.0, 1.0, 1), &real(Options::default())).record;
+    assert!(record.exposed.iter().any(|row| row.violation.limit == Limit::Current));
+    assert!(allotments(&record, 1).any(|one| one.ground == Ground::Floor));
+}
+
+#[test]
+fn a_silent_client_falls_back_on_its_floors_and_delays_nobody() {
+    let case = streets(1.0, 0.0005, 5);
+    let sunniest = |&(index, _): &(usize, _)| (1e6 * case.conditions(Session(1)).ranges[index].p_ref) as i64;
+    let (_, &(_, device)) = case.network().devices().iter().enumerate().max_by_key(sunniest).unwrap();
+    let script =
+        script(&format!("who = {{ devices = [{}] }}; session = 2; for_s = 9000", device.id), "'unreachable'");
+    let trial = passed(&case, &real(with_script(&script)));
+    let last = trial.record.kept.iter().rfind(|row| row.device == device.id).unwrap();
+    assert_eq!((last.session, last.limits), (None, device.floors()));
+    assert!(trial.summary.sessions.iter().all(|session| session.applied_s.is_some_and(|s| s < 20.0)));
+}
+
+#[test]
+fn connections_keep_every_promise_through_faults_and_orders() {
+    let totals = clean_sweep(0..16, |seed| {
+        let (case, options) =
+            if seed % 4 == 0 { small_failover_scenario(seed) } else { small_scenario(seed) };
+        let case =
+            if seed % 3 == 0 { case.unbalanced(seed) } else { case }.with_connections(0.8, 0.0005, seed);
+        let options = Options { orders: seed % 2 == 0, ..as_shipped(&case, options) };
+        (case, options)
+    });
+    assert!(totals.applied > 30, "{totals:?}");
+}
+
+#[test]
+#[should_panic(expected = "it keeps more than its floors")]
+fn known_issue_a_session_that_fails_even_at_the_floors_leaves_the_higher_limits() {
+    let mut case = streets(1.0, 0.0005, 2);
+    (0..160).for_each(|bus| case.conditions_mut(Session(2)).scale_load(bus, -10.0));
+    let record = passed(&case, &real(Options::default())).record;
+    assert!(allotments(&record, 2).next().is_none());
+    for (_, device) in case.network().devices() {
+        let last = record.kept.iter().rfind(|row| row.device == device.id).unwrap();
+        assert!(last.limits == device.floors(), "it keeps more than its floors");
+    }
+}
+
+#[test]
+fn a_tree_that_has_lost_every_disk_allows_for_the_limits_that_its_clients_keep() {
+    let case = streets(1.0, 0.0005, 3);
+    let script = script("who = 'all'; session = 2; after_s = 280; for_s = 2", "'kill', disk = 'empty'");
+    let record = passed(&case, &real(with_script(&script))).record;
+    assert!(allotments(&record, 3).any(|one| one.terms.held.most.export_mw > 0.004));
+}
