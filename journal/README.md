@@ -82,6 +82,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Dark sites](dark-sites.md): committing round a site that has fallen silent with its devices, against shortening the holdover.
 - [What standbys cost](copies.md): which copies a takeover needs, short heartbeats, fewer writes, and a host past its capacity.
 - [The uplink](uplink.md): one paced queue for each host behind a slow modem, two controllers for it, and what a host at rest could still save.
+- [Scattered outages](scattered-outages.md): groups that grow with the fleet, the long lease at rest that pays for them, and what a host still costs.
 - [Quiet leases](quiet-leases.md): asking the members in turn, against a longer term.
 - [Standbys that do not read their copies](unread-copies.md): where a host's time and memory go, rarer votes, and a tenth of a million buses.
 - [Failover groups](failover-groups.md): how many hosts grant a lease, and how hosts join and leave.

@@ -1,6 +1,6 @@
 # Failover groups
 
-Each shard's lease is granted by a group of seven, with three standbys, so it bears any three failures. Its members are [spread over the fleet](#spreading-the-groups), and can be [changed in two steps](#changing-the-groups-of-a-running-fleet).
+Each shard's lease is granted by a group of seven, with three standbys, so it bears any three failures. Fleets of over 20 hosts now have [larger ones](scattered-outages.md). Its members are [spread over the fleet](#spreading-the-groups), and can be [changed in two steps](#changing-the-groups-of-a-running-fleet).
 A retired host's seat stays vacant until an operator vouches that the host is off. The first two sections tell of the earlier groups of neighbours.
 
 ## Size and shape

@@ -1,7 +1,7 @@
 # Quiet leases
 
 Between sessions a host asks the six other members of its group in turn, 200 ms apart, and not all of them twice a second. The lease, its term and the time to a takeover are unchanged.
-A host of 120 buses in a small region moves 3.7 GB a month, where it moved 5.9.
+A host of 120 buses in a small region moves 3.7 GB a month, where it moved 5.9. Since then, hosts also [rest under a longer lease](scattered-outages.md#the-long-lease).
 
 ## The problem
 Heartbeats were 3.5 GB a month for every host, of a budget of 5. [An earlier entry](copies.md) held that they could not be slower under the same term, since a lease of 5 s must outlast a sudden round trip of 4 s.

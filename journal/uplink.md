@@ -1,7 +1,7 @@
 # The uplink
 
 A host sends freely until its own traffic has made its modem queue. It then keeps to the rate that the modem delivered, and its links and copies take turns.
-Behind 64 kbit/s, where no session committed, a tree of 12,000 buses now applies each in 9 to 14 s and loses no lease. A host at rest takes a third less processor time. The lease is unchanged.
+Behind 64 kbit/s, where no session committed, a tree of 12,000 buses now applies each in 9 to 14 s and loses no lease. A host at rest takes a third less processor time. The lease was unchanged, and is [longer at rest](scattered-outages.md#the-long-lease) since.
 
 All simulated figures are single runs of `generate --region --trees 1 --start 12`, with standbys, in the real layout. Seed 9101 was used in development, and 9301 and 9302 to compare designs.
 The solver and the votes changed meanwhile, so compare only within a table.

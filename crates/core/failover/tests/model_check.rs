@@ -436,9 +436,8 @@ searches! {
     epochs_rise_across_a_restart: { ticks: 3, restarts: 1, clocks: true } breaks [];
     epochs_rise_across_a_refill: { retirement: true, clocks: true } breaks [];
     epochs_rise_across_a_pause: { stops: true, clocks: true } breaks [ONE_HOLDER];
-    long_leases: { rests: LONG } breaks [];
     a_long_lease_and_a_restart_beside_the_former_process: { rests: LONG, ticks: 1, restarts: 1, zombies: true } breaks [];
-    a_long_lease_beside_a_member_that_grants_none: { rests: Some([Term::Long, Term::Changing, Term::Short]) } breaks [];
+    a_long_lease_beside_a_member_that_grants_none: { rests: Some([Term::Long, Term::Changing, Term::Short]), ticks: 1 } breaks [];
 
     a_restart_with_stuck_clocks: { ticks: 3, restarts: 1, clocks: true, bug: Some(Bug::ClocksStuck) } breaks [RISING_BY_CLOCKS];
     two_copies_need_only_a_majority: { copies: true, witnesses: 2, ticks: 0, bug: Some(Bug::MajorityOfCopies) } breaks [ONE_HOLDER, RISING_EPOCHS];
@@ -454,6 +453,7 @@ searches! {
     #[ignore] deep_two_late_messages: { delays: 2 } breaks [];
     #[ignore] deep_late_message_and_handback: { ticks: 3, delays: 1, releases: 1 } breaks [];
     #[ignore] deep_late_message_and_restart: { ticks: 3, delays: 1, restarts: 1, zombies: true } breaks [];
+    #[ignore] deep_long_leases: { rests: LONG } breaks [];
     #[ignore] deep_long_lease_and_restart: { rests: LONG, restarts: 1, zombies: true } breaks [];
     #[ignore] deep_long_lease_and_a_clock_that_stands_still: { rests: LONG, stops: true } breaks [ONE_HOLDER];
     #[ignore] deep_long_lease_and_late_message: { rests: LONG, ticks: 1, delays: 1 } breaks [];

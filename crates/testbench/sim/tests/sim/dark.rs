@@ -210,3 +210,16 @@ fn a_dark_site_on_an_unbalanced_tree_needs_none_of_the_last_resorts() {
 fn blocks_prove_a_dark_site_on_an_unbalanced_tree_within_ten_seconds() {
     a_dark_site_on_an_unbalanced_tree_is_proved(Profile::Bursty, 10.0);
 }
+
+/// The home dies in the instant in which its shard is handed back, twice, so the standby starts the controllers anew each time.
+#[test]
+#[should_panic(expected = "is wider than what it may be doing")]
+fn known_issue_a_standby_that_restarts_a_dark_shard_twice_gives_a_device_its_whole_rating() {
+    for gap_s in [21.55, 21.6, 21.65, 21.7, 21.75, 21.8] {
+        let keys = format!(
+            "session = 1; after_s = 240; for_s = {}; flaps = {{ times = 9, gap_s = {gap_s} }}",
+            56.0 - gap_s
+        );
+        assert_costs_only_neighbours(4, &[5], &keys, "'site_dead'");
+    }
+}
