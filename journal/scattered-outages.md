@@ -103,3 +103,4 @@ It still waits for a session that is open, and issues none in a period's last 75
   The controller's dearest function had 1.3%. So polling less cannot halve the time, and fewer wakings would have to. A copy of a datagram no longer causes a poll, which was not timed.
 - **A bus with 2,000 children** is polled for each datagram, and each poll goes over every port. The simulator did not get through it in 400 s. A third of that was one fold, whose caller was not found, and 11% the agreement's poll.
 - **The uplink's blind start** is still open. "Try round trips as the evidence of a host that has never rested" lost: the full modem drops nearly every heartbeat, so hardly an echo comes. Such a host would have to fall silent unasked, as BBR does to find its least round trip.
+- **One seed of the sweep fails since this change,** with a range that is too wide, and is not traced: 5330000010 with `--caps --orders --sites --failover --poll-s 5 --layout real`.
