@@ -215,6 +215,9 @@ Of those from 7900000000 with `--mixed`, 14 failed on the build before [these me
 
 Seed 7900002862 has a device fall back with no fault that the check can name, after 18 faults. It is not traced.
 
+With those mends, six of 800 seeds from 7920000000 fail, and none is traced. Seeds 223, 298 and 724 failed before too.
+Seeds 81 and 798 apply late beside polling clients and standbys, the second with no fault, and 95 finds no lower bound. Those three are new, and the first two also fail without these mends.
+
 `kept::two_copies::a_former_copy_beside_an_old_disk…` passes by its timing alone: 23 of 40 other seeds of its script take the former copy's iterate, which is a known issue. One more byte in a message turned it red.
 
 ## Seeds of the known issues

@@ -49,7 +49,7 @@ As the tree was joined, the stamp and the new tree came over one lane, and the c
 | --- | --- |
 | A wiped bus's stamp names its tree, until a second clock has vouched for it | Seeds 74 and 136 still failed. Their disks were damaged and not empty, so the bus had older votes, and counted as sound. Its byte also moved the timing of every test on slow links |
 | In a changed network, a lone clock with no survivor vouches for nothing to others, whatever the disk | Seeds 41, 152 and 213 still failed. The bus had proved to itself, while parted, that it had not voted. Its new neighbours then told it the session's age, which kept that proof from being withdrawn |
-| The same, and a session that it has had in another tree is never ruled out by its stamp | Chosen. It changes no message, so it also protects a neighbour of 0.4.0. Such a bus reports doubt where it reported a true failure |
+| The same, and a session that it has had in another tree is never ruled out by its stamp | Chosen. It changes no message, so it also protects a neighbour of 0.4.0. Such a bus reports doubt where it reported a true failure. None of the seeds 0 to 1,499 fails |
 
 ## A stopped clock that no link shows
 Its test passed with its 100 seeds, and failed with 3 of the next 300. We had [put that down](two-runs.md#what-the-last-row-leaves-open) to stamps that are moved without need.
