@@ -253,7 +253,9 @@ impl Bid {
         *rise.of(!is_export) *= f64::from(terms.rise_mw.is_none());
         let rise = rise.min(asked.zip(held, |asked, held| asked - held));
         let risen = held.zip(rise, |held, rise| held + rise_share * rise);
-        let mut highest = risen.zip(floors, |own, floor| own - (1.0 - kept_share) * (own - floor));
+        let kept = risen.zip(floors, |own, floor| own - (1.0 - kept_share) * (own - floor));
+        // Rounding must not leave it above what is asked, nor the last step above the floors.
+        let mut highest = if kept_share > 0.0 { kept.min(asked) } else { floors };
         let drifted_mw = *held.of(is_export) - DRIFT_SHARE * device.most_p();
         let lowest_mw = if terms.narrowing < FALLING_FROM { drifted_mw } else { 0.0 };
         let fall_mw = (*highest.of(is_export) - floors.of(is_export).max(lowest_mw)).max(0.0);
