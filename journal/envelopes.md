@@ -9,7 +9,7 @@ Most homes cannot be dispatched, but can keep a limit. [The manual](../docs/oper
 
 **The range holds the old limits too.** A client keeps those until it polls. So nobody waits for a client, and one that is slow only keeps its own room. Lowering comes before raising by itself: the room is free in the session after the client has been seen to take the lower limit.
 
-A host that has lost its record takes a client to keep anything, until it polls. At first only a tree that knew of a commit did so, and the sweep found that one which has lost every disk knows of none.
+A host that has lost its record takes a client to keep anything, until it starts a new control or 750 s have passed. At first only a tree that knew of a commit did so, and the sweep found that one which has lost every disk knows of none.
 
 **The room stands still.** The solver keeps room for a *tube* about the expected point, whose length does not depend on the limit that it chooses. A vote proves the exact range, which is inside the tube. So a limit may rise and fall only so far in a session. A rise that is held back doubles each time.
 
@@ -67,6 +67,7 @@ So the box that holds whatever the homes do is safe, and curtails about as much 
 The strict policy is no use there. With corrections it failed 58% of the sessions of one seed (101), and named a voltage that it could not keep in most. The buses' own [corrections](../docs/operate/measurements.md) were not tried.
 
 ## Left to do
+- `sweep --connections` does not pass. From 740000 with orders, 5 of 100 seeds fail, and from 741000 with standbys in the real layout 3 of 30. None of them breaks a promise, but their last sessions fail. In the two that were traced, clients may keep any limits, so nothing is proved and they get no control that would end that. The host could offer the floors as a control meanwhile.
 - A session that fails leaves the old limits, even where the floors would be safer. Best effort commits the floors.
 - Narrowing does not know which way a limit is strained, and has no price. `verify` takes the step from the record.
 - A site's volt-var response is only a range, or a fixed load. On the yardstick it can overload the cable even at the floors.

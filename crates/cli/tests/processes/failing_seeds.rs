@@ -25,6 +25,8 @@ macro_rules! passes {
 }
 
 still_fails! {
+    known_issue_sessions_fail_while_connections_may_keep_any_limits:
+        741025_u64, "--connections --failover --layout real" => "no recovery";
     known_issue_a_connection_whose_range_may_collapse_the_voltage_fails_every_session:
         732130_u64, "--connections --orders" => "too wide for any proof";
     known_issue_an_unproved_commit_costs_more_than_the_fallbacks:
