@@ -80,7 +80,8 @@ On five real processes with standbys, a kill, a pause, a lost device and a senso
 ## What stands in the way
 1. **Found phases are only proposed.** Moving one in a session takes the parent's tie and the child's angles together, so both votes must name it. Inner cables have no meter, and nothing sheds reactive current. That is the likely cause of the overloads, and was not traced on the new seeds.
 2. **IEEE 2030.5 has no curves yet.** Mirrored readings take the same path as any device's, but no run has tried that. A client that posts less often than each minute gives few deviations. Shedding for voltage needs no curve, and might be the cheaper half.
-3. **A false but plausible power** still makes the supervisor take its device for disobedient, and leave it out. An inverter then gives all its sun, which is less safe than no sensor. Only absurd powers are ignored. `trial` excuses the cost, that device's fallback and the recovery in such a run.
+3. **A false but plausible power** still makes the supervisor take its device for disobedient, and leave it out. An inverter then gives all its sun, which is less safe than no sensor. Only absurd powers are ignored. `trial` excuses that device's fallback, and its tree's recovery and its costs from that session on. That applied to 17 of the 100 seeds of `sweep --sensors` from 730000.
 4. **`sweep --sensors --mixed` failed 5 of 150 seeds from 730000,** before the last two changes, so `--mixed` does not draw sensors by itself. Four have the SunSpec driver and a device that is left out or falls back: 730005, 730085, 730092 and 730141. In 730107, with curves and a sensor on another phase, the plant passes a limit by 0.0026 pu for 2 s. None was traced.
-5. Unexplained power lowers ratings and is reported, but is no load in the problem. The sweep draws no bad meter on a line together with the plant. A standby's copy of a session does not know later rounds, and the evidence for findings is not saved.
-6. Giving way has been run only on a street of 22 buses. Rounds have not been run on a deep tree of slow links.
+5. **Wrong sensors can loosen limits that right records would have kept.** If all the test street's inverters take 240 V for 230 V, the third session leaves a true voltage 0.0054 pu too high. In seed 730018 of `sweep --sensors`, the only one of 400 from 730000 that fails, one late sensor among three and failed sessions give shares of -1.7 to -2.9%, and 0.023 pu too much for 149 s. `verify` takes any recorded correction as given, so only the plant shows this. `trial` rejects a correction in a run without sensors.
+6. Unexplained power lowers ratings and is reported, but is no load in the problem. The sweep draws no bad meter on a line together with the plant. A standby's copy of a session does not know later rounds, and the evidence for findings is not saved.
+7. Giving way has been run only on a street of 22 buses. Rounds have not been run on a deep tree of slow links.

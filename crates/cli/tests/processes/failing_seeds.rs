@@ -25,6 +25,10 @@ macro_rules! passes {
 }
 
 still_fails! {
+    known_issue_one_late_sensor_loosens_the_limits_of_its_neighbours:
+        730018_u64, "--sensors" => "the plant was beyond its limits";
+    known_issue_a_bus_with_second_copies_drops_its_setpoints_for_no_newer_session:
+        8100308_u64, "--curves --caps --meters" => "dropped its setpoints for no newer session";
     known_issue_sessions_fail_while_connections_may_keep_any_limits:
         741025_u64, "--connections --failover --layout real" => "no recovery";
     known_issue_a_connection_whose_range_may_collapse_the_voltage_fails_every_session:

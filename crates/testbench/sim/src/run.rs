@@ -60,8 +60,8 @@ pub(crate) struct Run<'a> {
     pub(crate) sensors: Option<Sensors>,
     /// For each device, the extremes that its sensor has shown.
     pub(crate) false_readings: Vec<Vec<FalseReading>>,
-    /// A device that has been taken to miss its setpoint, on the word of its bad sensor.
-    pub(crate) misjudged: Option<DeviceId>,
+    /// A device that has been taken to miss its setpoint on the word of its bad sensor, and in which session.
+    pub(crate) misjudged: Option<(DeviceId, Session)>,
 }
 
 impl<'a> Run<'a> {
@@ -235,8 +235,8 @@ impl<'a> Run<'a> {
         }
         if let Some(bad) = bad.map(|bad| devices[bad].1.id).filter(|_| self.misjudged.is_none()) {
             let mut statuses = self.device_statuses().into_iter();
-            self.misjudged =
-                statuses.any(|own| own.device == bad && own.delivery_problem.is_some()).then_some(bad);
+            let is_doubted = statuses.any(|own| own.device == bad && own.delivery_problem.is_some());
+            self.misjudged = is_doubted.then_some((bad, Session(self.issued)));
         }
         self.measure(&readings);
     }

@@ -49,9 +49,9 @@ pub struct Summary {
     /// The extremes that erratic meters showed for the devices.
     #[serde(skip)]
     pub false_readings: Vec<FalseReading>,
-    /// A device that obeyed, and was taken to miss its setpoint on the word of its bad sensor.
+    /// A device that obeyed, and was taken to miss its setpoint on the word of its bad sensor, and in which session.
     #[serde(skip)]
-    pub misjudged: Option<feederwide_model::DeviceId>,
+    pub misjudged: Option<(feederwide_model::DeviceId, feederwide_model::Session)>,
     /// The operator's orders.
     #[serde(skip)]
     pub orders: Vec<feederwide_record::OrderedCap>,

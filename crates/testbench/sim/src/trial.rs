@@ -7,6 +7,7 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_model::{BusId, Policy};
+use feederwide_plant::SensorDefect;
 use feederwide_record::{Breach, Promise, Record, SessionRow, verify, verify_recovery};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -74,13 +75,19 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
         let lost = pairs.filter(|(faulty, calm)| is_applied(calm) && !is_applied(faulty));
         findings.extend(lost.map(|(faulty, _)| Finding::NoRecovery(faulty.source, faulty.reason.clone())));
     }
-    // That is a known issue. The limits and all other promises are still judged.
-    if let Some(device) = summary.misjudged {
+    findings.extend(unfounded_correction(case, options, &record).map(Finding::Broken));
+    // That is a known issue. The limits and all other promises are still judged, and so are other trees and earlier costs.
+    let has_false_powers = !matches!(options.bad_sensor, Some(SensorDefect::Lost | SensorDefect::OtherPhase));
+    if let Some((device, since)) = summary.misjudged.filter(|_| has_false_powers) {
+        let network = case.network();
+        let own = network.device_index(device).map(|at| source_of(case, network.devices()[at].0));
         let follows = |finding: &Finding| match finding {
-            Finding::Broken(Breach { promise, detail, .. }) => {
-                *promise == Promise::Cost || detail.starts_with(&format!("device {device} fell back"))
+            Finding::Broken(Breach { promise, source, session, detail }) => {
+                (*promise == Promise::Cost && Some(*source) == own && *session >= since)
+                    || detail.starts_with(&format!("device {device} fell back"))
             }
-            other => matches!(other, Finding::NoRecovery(..)),
+            Finding::NoRecovery(source, _) => Some(*source) == own,
+            Finding::Unjudged(_) => false,
         };
         let excused = findings.extract_if(.., |finding| follows(finding));
         skipped.extend(
@@ -88,6 +95,21 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
         );
     }
     Ok(Trial { summary, record, findings, skipped })
+}
+
+/// `verify` takes a correction as it is recorded. Without sensors, the commits must be proved for the case's own model.
+fn unfounded_correction(case: &Case, options: &Options, record: &Record) -> Option<Breach> {
+    let row = record.corrections.first().filter(|_| options.sensors(case).is_none())?;
+    Some(Breach {
+        promise: Promise::Converged,
+        source: source_of(case, case.network().bus_index(row.bus)?),
+        session: row.session,
+        detail: format!("bus {} corrected its model, although no sensor shows that it is wrong", row.bus),
+    })
+}
+
+fn source_of(case: &Case, bus: usize) -> BusId {
+    case.network().trees()[case.network().tree_of(bus)].source
 }
 
 /// A small network with its links, period and faults, all drawn from one seed.

@@ -3,7 +3,8 @@
 use crate::frozen_tree::FrozenTree;
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
-use feederwide_model::{DeviceId, Position, PositionRange, Stepper, StepperKind, TapSide};
+use feederwide_certificate::Tactics;
+use feederwide_model::{DeviceId, Limit, Position, PositionRange, Stepper, StepperKind, TapSide};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -84,4 +85,41 @@ fn no_position_passes_a_mark() {
     println!("{proved} of {tried} proved, and {just_marked} only just marked");
     // Marks must often be only just enough, or this would not notice one that is too small.
     assert!(10 * proved >= 7 * tried && just_marked >= 20, "{proved} of {tried}, {just_marked}");
+}
+
+/// Devices have wide ranges too, and each step of widening makes more buses flat.
+#[test]
+fn nor_does_one_at_a_flat_bus() {
+    let counts = feasible_trees().filter_map(|(mut tree, mut sampler)| {
+        let dice = &mut ChaCha8Rng::seed_from_u64(sampler.index(0..1 << 30) as u64);
+        let ranges = Some(tree.add_silent_steppers(dice)).filter(|ranges| !ranges.is_empty())?;
+        let width = sampler.magnitude(0.1, 10.0);
+        let silent = Silent::random(dice, tree.case.network(), &tree.setpoints, 0.2, width);
+        tree.silence(&silent);
+        tree.spreads.iter_mut().for_each(|spread| spread.marks_afterwards = true);
+        let proved = (0..=Tactics::MOST_WIDENING).filter(|&widening| {
+            tree.tactics.widening = widening;
+            let centre = dice.random_range(0..tree.sites.len());
+            let Ok(certificate) = tree.certify_at(centre) else { return false };
+            assert_limits_and_cost(&tree, &certificate);
+            let [_, marks] = tree.marks(centre);
+            let may_collapse = marks.iter().any(|(at, &excess)| at.1 == Limit::VoltageLow && excess > 850);
+            for _ in 0..30 {
+                let pick = |(&id, ends): (_, &[Position; 2])| (id, ends[dice.random_range(0..2)]);
+                let positions = BTreeMap::from_iter(ranges.iter().map(pick));
+                let injections = silent.random_outcome(dice, &tree.setpoints);
+                let problem = tree.problem().with_positions(&positions);
+                if problem.power_flow(&injections).is_none() {
+                    assert!(may_collapse, "it collapses without a mark");
+                    continue;
+                }
+                for one in problem.violations(&injections).into_iter().filter(|one| one.tolerances() > 1) {
+                    assert!(marks.get(&(one.bus, one.limit)).copied() >= Some(one.tolerances()), "{one:?}");
+                }
+            }
+            true
+        });
+        Some(proved.count())
+    });
+    assert!(counts.sum::<usize>() >= 200);
 }

@@ -184,6 +184,24 @@ fn a_sensor_that_reads_low_loosens_no_limit_and_is_named() {
     }
 }
 
+/// The records and the meter are right, but each inverter takes 240 V for its bus's 230 V.
+#[test]
+#[should_panic(expected = "the true voltage is beyond its limit")]
+fn known_issue_inverters_with_one_wrong_nominal_voltage_loosen_the_limits() {
+    let case = street(3);
+    let (_, record, _) = closed_loop(&case, &case, |_, readings| {
+        let voltages = readings.devices.iter_mut().flatten().flat_map(|own| &mut own.v_pu);
+        voltages.for_each(|v_pu| *v_pu *= 230.0 / 240.0)
+    });
+    let told = |(_, device): &(usize, feederwide_model::Device)| {
+        let row = record.setpoints.iter().find(|row| (row.session, row.device) == (Session(3), device.id));
+        row.unwrap().setpoint.power()
+    };
+    let powers = Vec::from_iter(case.network().devices().iter().map(told));
+    let truth = case.problem(&case.network().trees()[0], Session(3)).assess(&powers);
+    assert!(truth.within_limits(), "the true voltage is beyond its limit: {truth}");
+}
+
 /// The source stands at 1.03 pu, so no setpoints could keep the limit that this reading calls for.
 #[test]
 fn a_lone_sensor_that_asks_the_impossible_fails_no_session() {
