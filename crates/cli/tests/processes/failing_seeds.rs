@@ -45,10 +45,8 @@ still_fails! {
         6100007713_u64, "--mixed" => "calm, yet the iteration has not converged";
     known_issue_buses_doubt_beside_a_second_copy_whose_clock_stands_still:
         2332000118_u64, "--bounds --curves --caps --orders" => "was in doubt without having voted";
-    known_issue_a_wiped_host_that_boots_alone_with_a_slow_clock_calls_a_commit_failed:
-        6100006979_u64, "--mixed" => "reported a committed session as failed";
     known_issue_a_client_is_left_out_although_nothing_has_failed:
-        6400000160_u64, "--mixed" => "was left out, although nothing had failed";
+        8800000065_u64, "--mixed" => "was left out, although nothing had failed";
     known_issue_a_silent_client_s_range_fails_the_session_after_a_restart:
         2100004398_u64, "--mixed" => "calm, yet what the devices that are out of reach may do is too wide";
     known_issue_a_reload_parks_a_load_that_its_cap_held_at_0:
@@ -60,6 +58,7 @@ still_fails! {
 passes! {
     a_commit_at_the_last_moment_does_not_wait_to_change_in_place:
         6100004757_u64, "--curves --strained --sites --failover --poll-s 5";
+    a_wiped_host_that_boots_alone_with_a_slow_clock_calls_no_commit_failed: 6100006979_u64, "--mixed";
     a_displaced_host_caps_its_devices: 6400006623_u64, "--mixed";
     a_lifting_leaves_a_commit_of_best_effort_its_power_flow: 6400004665_u64, "--mixed";
     a_lifting_overloads_no_line_under_a_commit_of_best_effort: 6400003470_u64, "--mixed";

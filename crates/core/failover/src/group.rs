@@ -97,7 +97,7 @@ impl Group {
     ///
     /// The list is dealt into sets like cards, and a group stays within its home's set. So its members are spread over the
     /// list, and yet a host renews leases with few others. A tree needs every group, so more hosts need larger ones: up to 20
-    /// have groups of [seven](Self::plan_sevens), and among more a group is its whole set, of up to [`LARGEST`].
+    /// have groups of [seven](Self::plan_sevens), and among more a group is its whole set, of up to `LARGEST`.
     pub fn plan(hosts: &[HostId]) -> Vec<Self> {
         let count = hosts.len();
         let term = if count >= SIZE { Term::Long } else { Term::Short };
