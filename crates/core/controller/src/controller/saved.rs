@@ -1,5 +1,6 @@
 //! What a controller finds on its disk.
 
+use crate::corrections::Estimates;
 use crate::iteration::Checkpoint;
 use crate::store::{ERASED_RECORD, Records};
 use crate::tree_wide::SessionHeader;
@@ -73,5 +74,20 @@ impl Saved {
             }
         }
         saved
+    }
+
+    /// The newest correction on record. A standby may have only the votes, which are dated by their session.
+    pub fn estimates(&self, footing: Fingerprint) -> Estimates {
+        let votes = self.agreement.iter().filter_map(|record| match record {
+            voting::Record::Commit(record) => record.chosen.as_ref(),
+            voting::Record::Vote(vote) => Some(vote),
+        });
+        let voted = (votes.filter(|vote| vote.footing == footing))
+            .map(|vote| (vote.session, vote.session.issued(), vote.setpoints.correction));
+        let iterated =
+            self.checkpoint.iter().map(|it| (it.header.session, it.measured_at, it.iterate.correction));
+        let newest =
+            voted.chain(iterated).max_by_key(|&(session, ..)| session).filter(|(.., own)| !own.is_none());
+        newest.map(|(_, at, correction)| Estimates::inheriting(at, correction)).unwrap_or_default()
     }
 }

@@ -1,5 +1,6 @@
 //! A few controllers on one feeder. Whole networks, real links and random faults are the simulator's business.
 
+mod corrections;
 mod feeder;
 mod forecasts;
 mod parameters;

@@ -238,6 +238,18 @@ fn a_standby_starts_from_its_homes_corrections() {
     assert!(!summary.takeovers.is_empty() && share_at(&record, 4, 63) > 0.02);
 }
 
+/// A host whose buses are linked directly copies no iterates, so its standby has only the votes.
+#[test]
+fn a_takeover_around_a_forecast_keeps_the_correction() {
+    for when in ["session = 2; after_s = 118", "session = 3; after_s = 0.1"] {
+        let fault = script(&format!("who = {{ buses = [63] }}; {when}; for_s = 1000"), "'kill'");
+        let Trial { record, summary, .. } =
+            passed(&street(4), &sensing(TAP_SEEDS[0], &[RecordError::Tap], on_machines(5, &fault)));
+        let share = share_at(&record, 3, 63);
+        assert!(!summary.takeovers.is_empty() && share > 0.02, "{when}: it is corrected by {share}");
+    }
+}
+
 #[test]
 fn a_wrong_phase_and_a_wrong_tap_are_found() {
     let case = street(20);
