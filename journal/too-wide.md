@@ -87,3 +87,9 @@ A window now retreats by 4, 16 and 48% of the rating before it is dropped. `veri
 - **Marks were not tightened.** On three new trees of 2,400 buses (seeds 6301 to 6303; the first two with an area of sites dark), 160 were real, 105 slack and none missed. A mark said 9 and 14 tolerances too much in the two medians.
   A held setpoint's step is slanted, and the boxes on the wire lose that. A shear for each summary might keep it. How much is due to that and how much to the legs' errors was not measured.
 - In the kept case `dear-losses` the commit is 1.5% too dear. It burns power to make room at a bound on export, so a small error in the credited swing probably costs that much. A credit that is proved needs an inner bound on the swing.
+
+## A regression under best effort
+
+A flat proof succeeds within 5 s, so best effort stopped assuming the widest ranges. But only a load that is assumed to be idle stays at 0 when its cap is lifted.
+In seed 6400004665 of `sweep --mixed`, the load came back under a mark to 0, and the plant had no power flow for 132 s. Best effort now assumes a bus's devices as soon as its spread would make it flat.
+That changed no total of `sweep --unbalanced --strained --caps --orders` for 150 seeds from 8200000. Under the other policies a lifting frees such a load at once, as it did when the session failed.
