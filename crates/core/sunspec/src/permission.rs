@@ -70,3 +70,18 @@ impl Permission {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_late_end_of_a_long_lease_is_no_confirmation() {
+        let at = |seconds| Instant::default() + Duration::from_secs(seconds);
+        let permission = Permission::new(true);
+        for (confirmed_s, counts) in [(19, false), (21, true)] {
+            permission.confirm(at(confirmed_s));
+            assert_eq!(permission.is_confirmed(at(20), at(confirmed_s) + 2 * LEASE, at(22)), counts);
+        }
+    }
+}

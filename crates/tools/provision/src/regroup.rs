@@ -88,6 +88,9 @@ mod tests {
             );
             let borne = |group: &Group| group.members().count() - group.quorums().to_gain;
             assert!(borne(&both) >= borne(&old).min(borne(&new)), "seed {seed}");
+            let outlasts = |asker: &Group, member: &Group| asker.rests() && member.term == Term::Short;
+            let is_safe = |other: &Group| !outlasts(&both, other) && !outlasts(other, &both);
+            assert!(is_safe(&old) && is_safe(&new), "seed {seed}: a long lease outlasts a restart's wait");
         }
     }
 

@@ -275,3 +275,24 @@ impl Batch {
         self
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A host of release 0.4.0 would not raise it, and its tree would have two prices.
+    #[test]
+    fn hosts_are_sent_the_loss_price_that_is_used() {
+        let folder = tempfile::tempdir().unwrap();
+        let roster = serde_json::json!({
+            "hosts": [{"name": "a", "address": "", "number": 0, "standbys": [], "own_buses": [0], "buses": [0], "trees": []}],
+            "buses": [{"bus": 0, "devices": [], "is_source": true}],
+            "unsupplied": [],
+        });
+        std::fs::write(folder.path().join("roster.json"), roster.to_string()).unwrap();
+        let whole =
+            Submission { energy_price: Some(-300.0), loss_price: Some(50.0), ..Submission::default() };
+        let batch = Fleet::read(folder.path()).unwrap().cut(&whole).unwrap();
+        assert_eq!(Submission::from_json(&batch.bodies[0]).unwrap().loss_price, Some(310.0));
+    }
+}

@@ -45,6 +45,13 @@ fn rows_become_each_bus_s_forecast_in_megawatts() {
 }
 
 #[test]
+fn a_negative_price_raises_the_loss_price() {
+    let heading = Heading { energy_price: Some(-300.0), ..heading(None) };
+    let table = Submission::from_csv(&heading, format!("{HEADER}{SOLAR_ROW}").as_bytes()).unwrap();
+    assert_eq!(forecasts_of(&table, &sites()).unwrap()[0].1.loss_price, 310.0);
+}
+
+#[test]
 fn whole_numbers_may_be_written_as_a_data_frame_writes_them() {
     let read = |rows: &str| from_csv(None, &format!("{HEADER}{rows}")).unwrap();
     assert_eq!(read("3.0,5.0,70.0,8.0,,0.0,8.0\n"), read(SOLAR_ROW));
