@@ -93,3 +93,15 @@ A window now retreats by 4, 16 and 48% of the rating before it is dropped. `veri
 A flat proof succeeds within 5 s, so best effort stopped assuming the widest ranges. But only a load that is assumed to be idle stays at 0 when its cap is lifted.
 In seed 6400004665 of `sweep --mixed`, the load came back under a mark to 0, and the plant had no power flow for 132 s. Best effort now assumes a bus's devices as soon as its spread would make it flat.
 That changed no total of `sweep --unbalanced --strained --caps --orders` for 150 seeds from 8200000. Under the other policies a lifting frees such a load at once, as it did when the session failed.
+
+## What the tests notice
+
+Each bug was planted alone, and only the tests nearest to it were run.
+
+| planted | noticed |
+| --- | --- |
+| a silent capacitor draws nothing more; a flat leg ignores its floor; an unread stepper has no range | yes |
+| a voltage that may collapse is not marked to 0 | only by the simulation, since the certificate's tests have marks that wide anyway |
+| a vote's credit lacks its voltages, or its bound on a flow | yes, the second by a test that was added for it |
+| a regulator's range moves no current at the parent (`Taps::drawing`) | **no** |
+| the centre keeps the credit of votes that know other ranges (`assess`) | **no** |
