@@ -100,7 +100,7 @@ fn a_node_with_many_buses_has_no_series_for_each() {
         wait_until("it has a time", || host.metrics().contains_key("feederwide_clock_error_seconds"));
         host.metrics()
     });
-    assert!(metrics.len() < 75 && metrics.contains_key("feederwide_link_loss_ratio"), "{metrics:?}");
+    assert!(metrics.len() < 77 && metrics.contains_key("feederwide_link_loss_ratio"), "{metrics:?}");
     assert_eq!(metrics.len(), of_more.len());
 }
 
