@@ -509,3 +509,38 @@ A first start on this seed was ended after some seconds, before any result, sinc
 [The results](../audit/results.md#the-outside-audit) have the counts. The rows that were called broken are 1, 8, 58, 62 and 171, which are open, and 9, 19 and 177, which were [one new bug](bugs/a-clock-that-was-set-back-confirmed-an-old-forecast.md).
 The round also printed rows 3 and 40 for `changeover_restart`: buses had released for a real commit 60 ms before all hosts were killed. Release 0.3.0 showed that in two runs of four.
 Twelve reproductions first failed for want of the Python library, and two for want of an `edition`. They passed with those.
+
+## Long leases, corrections and new fleets, tried as a user would at 2586ca50
+Thirty fleets of 8 or 21 daemons drove 25 buses through SunSpec registers, for two to five minutes each. One record held every post, answer, status and write, and an outside AC power flow judged what the registers held.
+Twelve more runs were `feederwide run` and `verify` on seven processes, with 50 or 150 buses. The seeds are 801 to 866. Every link of the thirty was a loopback without delay, and no clock was wrong or stopped.
+
+**The corrections had three bugs, of which one is mended. No other promise was seen to break.**
+
+| tried | found |
+| --- | --- |
+| A resting home of 21 hosts is cut off or paused, and 19 others restart at once, also wiped | Its standby took over after about 12 s, and no device fell back. In all thirty fleets, no two of 938 leases overlapped in the status, which was read about twice a second |
+| One or four hosts die 0.2 to 10 s before a forecast | The session was applied after 7.1 to 12.7 s, and after 3 to 4 s without a death |
+| The fourth standby holds a shard, rests, and dies with 15 s left of its timers | The next took over after 9.8 and 11.3 s. No device fell back, but slow links could use up the rest |
+| Three fleets of 0.4.0 are upgraded host by host and partly rolled back, two of them under faults | Nothing. Such fleets keep short leases, and a change of their groups was not tried |
+| A bus's device goes ahead of its silent one, and its host is then killed, wiped, paused or cut off | Adjacent buses never held different sessions, and no device went back one |
+| A site is cut off and every other disk is lost or old. The client counts from 1 again, or repeats its first forecast with `is_first` | No limit was passed beyond its mark. One of those sessions did not converge, and one took 31 s |
+| A regulator and a capacitor are silent from the start, or across the loss of every disk | `verify` passed. No limit was passed at the setpoints |
+| A blackout of 36 to 40 s, under the service | A session was applied 9 s after the power returned without standbys, and 15 to 17 s with them. With all but two disks lost it was 9 to 22 s. **With every disk lost none came in 75 s,** since a host with no session counts as dark |
+| Right records, with one sensor lost or late, under faults | Of 24 sessions, one had a correction: one bus narrowed its lower limit by 0.024 pu, in the run with the late sensor |
+
+The 27 fleets that did not repeat a first session had 350 kills, 95 lost disks, 38 cuts and 17 pauses. They committed 262 of 273 sessions, and nine of the rest were overtaken by the next. One lacked a forecast, and one was issued in the 11.5 s that a restarted fleet now waits, and stayed in doubt. Devices fell back only while they were out of reach, or at the end of a holdover.
+
+### The corrections
+- **A takeover lost them,** which is mended. A successor took them from the saved iterate, and hosts with direct inner links copy none. Under kills, 41, 30, 42, 31 and 38 buses had a correction in five sessions. It now reads them from the votes too, and the same run gives 41, 41, 49, 49 and 49.
+  A vote has no time of measurement, so the session's stands in. A tree that loses every disk still has none until its next round: a wrong tap's 0.027 pu came back for two sessions of 30 s.
+- **They outlast an accepted change.** `change --tap` restarts one bus, and those beyond it keep five rounds of the error that is gone. A test mends an error of 5%, and the next session still corrects 2.9%.
+  Dropping the rounds at every change would leave the other errors uncorrected. Letting rounds of an older tree only narrow the limits would be safe both ways. That was not built.
+- **Taps that agree outvote their primary.** With sensors only in the devices, as in `run`, a region of 150 buses had its whole primary corrected by -2.6%, and one home rose from 1.058 to 1.071 pu.
+  Its transformer did not count as one, so its own sensor was outvoted. The generator gives those an X/R of just 2.5, which is the bound in `may_be_transformer`, so rounding decides. The plant draws wrong taps by the same rule, and so hides that.
+  To repeat it, run `generate --region --trees 1 --buses 150 --sessions 8 --start 11.5 --seed 8101`, and `run --failover --processes 7 --layout real --links bursty --period-s 30 --seed 814 --wrong-records tap,impedance`.
+
+### Flags that were the judge's
+- It called two devices of one bus adjacent, as they changed in place one after the other. It now allows them 2 s.
+- It names a setpoint's session by its value, so it erred where the service issued one table twice.
+- Seven commits cost 1.4% to 10% more than its optimum with room. It does not know the proof's ranges. In the two that were read, a left-out inverter might still have held an older setpoint at the vote. The others were not traced.
+- One line was 1.7% over its rating for 6 s, while a paused host left a commit applied in part. The contract allows that.

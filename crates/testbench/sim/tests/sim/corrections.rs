@@ -250,6 +250,31 @@ fn a_takeover_around_a_forecast_keeps_the_correction() {
     }
 }
 
+/// Bus 1 feeds three transformers whose taps are too low, and only the devices measure. Its own sensor is right, and is outvoted.
+#[test]
+#[should_panic(expected = "its right model is loosened")]
+fn known_issue_wrong_taps_that_agree_are_taken_for_the_voltage_of_their_primary() {
+    let mut buses = "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg,ratio\n".to_owned();
+    buses += "0,,1,,,,1.03,1.03,0,\n1,0,1,0.9,0.3,,0.94,1.05,,\n";
+    let mut devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,connection\n".to_owned();
+    let mut forecast = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw,connection\n".to_owned();
+    for bus in 1..=4 {
+        buses += &(if bus > 1 { format!("{bus},1,1,0.3,0.9,,0.9,1.1,,1.001\n") } else { String::new() });
+        devices += &format!("{bus},{bus},solar,8,0,-15,4000,0,1\n");
+        for session in 1..=3 {
+            forecast += &format!("{session},{bus},,0.5,0.1,,,1\n{session},{bus},{bus},7,,0,7,\n");
+        }
+    }
+    let prices = "session,energy_price,loss_price\n1,70,50\n2,70,50\n3,70,50\n";
+    let case = case_of([&buses, &devices, prices, &forecast]);
+    let real = case.clone().with_each_bus(|spec| {
+        spec.phases.iter_mut().filter(|_| spec.bus > BusId(1)).for_each(|own| own.ratio = vec![0.975]);
+    });
+    let (_, record, applied) = closed_loop(&case, &real, |_, readings| readings.buses.fill(None));
+    assert_eq!(applied, 3);
+    assert!(share_at(&record, 3, 1) > -0.006, "its right model is loosened by {}", share_at(&record, 3, 1));
+}
+
 #[test]
 fn a_wrong_phase_and_a_wrong_tap_are_found() {
     let case = street(20);
