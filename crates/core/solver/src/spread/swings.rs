@@ -138,7 +138,8 @@ impl Swings<'_> {
                 _ if more_mw > 0.0 => -down,
                 Some([ahead, back, ..]) if more_mw < 0.0 => (up - ahead).max(0.0) - back,
                 Some([_, back, ..]) => -back,
-                None if more_mw == 0.0 && mw > 0.0 => -down,
+                // Where nothing behind the line can add to that flow, or nothing there moves at all, only the others lower it.
+                None if more_mw == 0.0 && (mw > 0.0 || self.currents.is_zero()) => -down,
                 None => 0.0,
             };
             let way = usize::from(more_mw < 0.0);

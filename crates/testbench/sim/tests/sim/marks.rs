@@ -1,5 +1,6 @@
 //! The commit of an unbalanced feeder works out its marks, and a fault on its way only leaves them wider.
 
+use crate::obedience::case_of;
 use crate::{at_bus, passed, script, sunny, verdicts, with_script};
 use feederwide_channel::LinkLayout;
 use feederwide_grid::Case;
@@ -90,4 +91,49 @@ fn a_tree_with_an_older_host_commits_and_overstates_no_mark() {
     let Trial { summary, record, .. } = passed(&case(), &options);
     assert_eq!(verdicts(&summary.sessions), [Applied; 3]);
     assert!(record.assumed.iter().any(|row| row.session.0 == 2));
+}
+
+/// Twelve silent inverters can lower the voltage on one phase of a trunk, which is too many steps to be told one by one.
+/// Beyond it, an inverter on these `phases` exports all that its line can carry, and curtailing that has this `price`.
+fn marks_of_an_exporting_line(phases: &str, price: f64) -> Vec<Violation> {
+    let line = |ohms: f64| {
+        (0..9).map(|at| format!("{} ", if at % 4 == 0 { ohms } else { 0.3 * ohms })).collect::<String>()
+    };
+    let [trunk_r, trunk_x, r, x] = [0.5, 0.2, 0.1, 0.05].map(line);
+    let buses = format!(
+        "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,phases,angle_deg
+         0,,,,,1,1,123,0 -120 120
+         1,0,{trunk_r},{trunk_x},,0.95,1.05,123,
+         2,1,{r},{x},0.008,0.95,1.05,123,"
+    );
+    let plant = (0, 2, 10 * phases.len(), phases);
+    let inverters = Vec::from_iter((1..=12).map(|device| (device, 1, 3, "1")).chain([plant]));
+    let mut devices = String::from("device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,connection\n");
+    let mut forecast = String::from("session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw,connection\n");
+    for (device, bus, kw, phases) in &inverters {
+        devices += &format!("{device},{bus},solar,{},,{},100,100,{phases}\n", kw + 2, -price);
+    }
+    for session in 1..=2 {
+        forecast += &format!("{session},1,,30,5,,,1\n{session},2,,2,0,,,2\n{session},2,,2,0,,,3\n");
+        for (device, bus, kw, _) in &inverters {
+            forecast += &format!("{session},{bus},{device},{kw},,0,{kw},\n");
+        }
+    }
+    let case = case_of([&buses, &devices, "session,energy_price,loss_price\n1,50,50\n2,50,50", &forecast]);
+    let Trial { summary, record, .. } =
+        passed(&case, &with_script(&at_bus(1, "session = 1; after_s = 200", "'unreachable'")));
+    assert_eq!((verdicts(&summary.sessions), summary.sessions[1].left_out), (vec![Applied; 2], 12));
+    marks(&record)
+}
+
+#[test]
+fn an_exporting_line_keeps_room_for_a_fall_of_its_voltage() {
+    assert_eq!(["1", "123"].map(|phases| marks_of_an_exporting_line(phases, 20.0)), [[], []]);
+}
+
+/// The one phase that binds bears the price of curtailing all three, and so it looks as if wasting power paid.
+#[test]
+#[should_panic(expected = "less power would protect it")]
+fn known_issue_a_rating_that_curtails_a_three_phase_inverter_on_one_phase_keeps_no_room() {
+    assert_eq!(marks_of_an_exporting_line("123", 40.0), [], "less power would protect it");
 }
