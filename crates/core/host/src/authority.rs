@@ -131,10 +131,13 @@ impl<T: Tap> Host<T> {
             return Authority::Renewing { until: renew_until, is_unrivalled };
         };
         let formers_ended = bus.since.map(|since| since.max(gained));
+        let has_nothing_held_over =
+            bus.running.as_ref().is_some_and(|running| running.controller.precedes_first_session());
         let standbys = formers_ended.filter(|_| has_standbys).map(|ended| Standbys {
             renew_until: failover
                 .all_deferred_at(shard.home, now)
                 .unwrap_or(Instant::NEVER)
+                .min(if has_nothing_held_over { ended } else { Instant::NEVER })
                 .min(ended + failover.others_device_timing(shard.home, now).longest_holdover()),
             timing: failover.others_device_timing(shard.home, now),
             rank: failover.rank(shard.home),

@@ -65,7 +65,9 @@ impl<T: Tap> Host<T> {
                 .or(is_held_over.then_some(Hindrance::HeldOver)),
         );
         let mut actions = std::mem::take(&mut self.actions);
+        let was_known_first = controller.precedes_first_session();
         let timer = controller.poll(now.instant, &mut actions);
+        let has_other_terms = controller.precedes_first_session() != was_known_first;
         self.tap.polled(&bus.config.site, controller, &mut actions);
         if shard.guard == Guard::Standbys {
             doubts.note_session(controller.session(), now.instant);
@@ -82,6 +84,11 @@ impl<T: Tap> Host<T> {
         }
         if awaits_lease {
             self.await_lease(place, now.instant);
+        }
+        // Once it has been asked for the session's probe, it tells nothing of a silent device until that has timed out.
+        if has_other_terms {
+            self.poll_supervisor(place, now.instant, out);
+            self.schedule.mark(Task::Supervisor(place));
         }
         actions.drain(..).for_each(|action| self.carry_out(place, action, now.instant, out));
         self.actions = actions;

@@ -13,7 +13,7 @@
 //! predecessor knew then, even if that died before the commit came.
 //!
 //! A tree that has lost every disk looks like a new one but for that word, and a client counts from 1 again if it has lost its own. What rests on the word is only
-//! *presumed*. It narrows ranges, but spares no release.
+//! *presumed*. It narrows ranges, and spares the wait for [a holdover](Agreement::precedes_first_session), but no release and no timer.
 
 use super::Agreement;
 use super::rewiring::Rewired;
@@ -27,6 +27,12 @@ impl<P: Payload> Agreement<P> {
     /// The client says that no session came before the current one.
     pub fn hear_that_session_is_first(&mut self) {
         self.dirty |= std::mem::replace(&mut self.first, self.session) != self.session;
+    }
+
+    /// Whether the bus has been up since before the fleet's first session, so that no former incarnation can have given an order.
+    pub fn precedes_first_session(&self) -> bool {
+        let has_no_past = self.recovery.watermark().is_some_and(|own| own.voted() == SessionId(0));
+        self.has_dated_first && has_no_past && self.recovery.recalls(self.first)
     }
 
     /// All the orders that the devices can still be following, if the bus can tell.

@@ -5,7 +5,7 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate, generate_region, region_depth};
 use feederwide_model::{Policy, Session};
-use feederwide_record::AssumedRow;
+use feederwide_record::{AssumedRow, Served};
 use feederwide_sim::{Options, Trial};
 use std::collections::BTreeSet;
 
@@ -184,6 +184,41 @@ fn nor_does_it_hold_up_the_next_changeover_of_other_sites() {
     let after_s = told.filter_map(|row| row.time_s).fold(0.0, f64::max) - 300.0;
     let decided_s = trial.summary.sessions[1].decided_s.unwrap();
     assert!((decided_s..decided_s + 2.0).contains(&after_s), "{after_s} s, decided after {decided_s} s");
+}
+
+/// Before the fleet's first session there is nothing that it could hold over, also in the devices that take no mark.
+#[test]
+fn nor_does_it_make_buffers_round_their_silent_devices() {
+    let case = feeder(2);
+    let faults = script("who = { machine = 5 }; session = 1", "'site_cut_off'")
+        + &script("who = { share = 0.2 }; session = 1", "'unreachable'");
+    let served = |more: &str| {
+        let options = on_machines(MACHINES, &format!("lead_in_s = 60\nfrom_boot = true\n{faults}{more}"));
+        Served::total(&passed(&case, &options).summary.served)
+    };
+    assert_eq!(served("").left_out, 0);
+    assert!(
+        served(&script("who = 'all'; session = 1", "'mistyped_number'")).left_out > 0,
+        "it has no such word"
+    );
+}
+
+/// They are given the first forecast again, and find no trace of its commit. But they are younger than that forecast.
+#[test]
+fn hosts_that_are_wiped_after_the_first_commit_still_wait_for_a_site_that_holds_it_over() {
+    let (case, others) = (feeder(3), Vec::from_iter((0..MACHINES).filter(|&machine| machine != 5)));
+    let faults = script("who = { machine = 5 }; session = 1; after_s = 10; for_s = 500", "'site_cut_off'")
+        + &script(
+            &format!("who = {{ machines = {others:?} }}; session = 1; after_s = 11; for_s = 1"),
+            "'kill', disk = 'empty'",
+        )
+        + &script("who = 'all'; session = 1; for_s = 30", "'forecast', delivery = 'twice'");
+    let summary = passed(&case, &on_machines(MACHINES, &faults)).summary;
+    assert!(
+        summary.sessions[1].decided_s.is_some() && summary.served[1].devices.left_out > 0,
+        "{:?}",
+        summary.sessions
+    );
 }
 
 /// The client does not count from 1, so its devices may hold anything. The proof needs more room for that than the 1% pays for.
