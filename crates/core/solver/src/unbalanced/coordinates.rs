@@ -35,11 +35,6 @@ impl Part {
         Phasors::from_fn(phases, |phase, _| self.of(vector, phase))
     }
 
-    /// The weights that multiply this part by `factor`, and leave the other.
-    pub fn scaling<const D: usize>(self, factor: f64) -> Vector<D> {
-        Vector::from_fn(|at, _| if (at % PER_PHASE) / 2 == self as usize / 2 { factor } else { 1.0 })
-    }
-
     /// The greatest magnitude among the phases.
     pub fn greatest<const D: usize>(self, vector: &Vector<D>) -> f64 {
         (0..D / PER_PHASE).map(|phase| self.of(vector, phase).norm_sqr()).fold(0.0, f64::max).sqrt()
