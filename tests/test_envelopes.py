@@ -23,6 +23,10 @@ class Street(Fleet):
             lines = (f"{lines[0]},fallback_import_kw", f"0,5,connection,10,,15,5000,0,{FALLBACK_W / 1000},{IMPORT_FLOOR_W / 1000}", f"{lines[2]},")
         super().write(name, *lines)
 
+    def run(self, *words: Any, **options: Any) -> Any:
+        """Without the word that the fleet is new, sessions must allow for any limits that a former one has left."""
+        return super().run(*words, *["--first-fleet"] * (words[0] == "provision"), **options)
+
     def write_forecast(self, name: str, session: int, net_kw: float) -> None:
         rows = ["3,,1,0.2,,", f"5,0,{net_kw},0,{net_kw - 0.5},{net_kw + 0.5}", "4,1,0,0,-1,1"]
         self.write(name, "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw", *(f"{session},{row}" for row in rows))

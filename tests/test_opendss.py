@@ -71,7 +71,7 @@ def test_regulators_and_capacitors_are_commanded_and_opendss_agrees_where_they_e
     case.steppers["wear"], case.limits = 0, None
     case.write(tmp_path / "case")
     case.simulate(record)
-    steps = pd.read_csv(record / "positions.csv").dropna()
+    steps = pd.read_csv(record / "positions.csv").dropna(subset="time_s")
     assert set(steps["device"]) == set(case.steppers["device"])
     plant = OpenDssPlant(circuit, tmp_path / "case")
     assert all(abs(max(plant.excesses(session, record).values())) < 0.001 for session in range(1, 5))

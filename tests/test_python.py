@@ -68,7 +68,7 @@ def test_results_are_those_of_the_command(command, tmp_path, unbalanced):
     command("sim", "case", "--out", "record", "--seed", "5", "--links", "bursty")
     read = feederwide.generate(40, 6, sessions=2, unbalanced=unbalanced)
     # Through DataFrames and back, which must not change a digit.
-    case = Case(read.buses, read.devices, read.sessions, read.forecast)
+    case = Case(read.buses, read.devices, read.sessions, read.forecast, planning=read.planning)
     record = case.simulate(links="bursty", seed=5)
     for name in ["events.csv", "setpoints.csv"]:
         assert (record.folder / name).read_text() == (tmp_path / "record" / name).read_text()

@@ -30,8 +30,9 @@ pub fn generate(py: Python, folder: PathBuf, settings: GeneratorSettings) -> PyR
     let GeneratorSettings { buses, depth, sessions, start_hour, unbalanced, seed } = settings;
     let recipe = Recipe { buses, depth, sessions, start_hour, seed, ..Recipe::default() };
     py.detach(|| {
-        let case =
-            feederwide_grid::generate::generate(&recipe).map_err(|error| bad_argument("generate", error))?;
+        use feederwide_grid::generate::{generate, generate_planned};
+        let case = if unbalanced { generate_planned(&recipe) } else { generate(&recipe) }
+            .map_err(|error| bad_argument("generate", error))?;
         Ok(if unbalanced { case.unbalanced(seed) } else { case }.write(&folder)?)
     })
 }
