@@ -39,7 +39,7 @@ Three devices dropped out and a site went dark around each of eleven sessions, o
 | The other devices of a silent device's bus, for up to 39 s. They were 19 of the 21 that were late beside one | Its timer. The bus applied nothing until all its devices had released | They go ahead once every neighbour has released, as [in place](in-place.md). The neighbours still hold nothing until that timer is out |
 | The devices of the adjacent buses: the other two | The same, which has always been counted from when it fell silent | Promise 2 leaves no choice |
 | 174 devices with no fault near them, for 15 or 20 s | A standby of their host had never been heard. A mark on an idle device was not trusted to shut it out, so the first release waited for its late writes | A mark of the host's own rank is trusted. No other host can choose that, and ranks are newer than the distrust |
-| 15 and 12 devices that answered, but were left out | The same standby may be holding over in their host's *offline* devices, which can get no mark. So those linger for 500 s after the start, and their buses are buffers | Unchanged |
+| 15 and 12 devices that answered, but were left out | The same standby may be holding over in their host's *offline* devices, which can get no mark. So those linger for 500 s after the start, and their buses are buffers | [Mended later](four-traces.md#buffers-in-a-new-fleet) |
 
 For the last, a new fleet looks like one that has lost every disk while a site holds over. A lingering bus's own devices could go ahead too. That needs a fourth stance, and an order that follows a release which is never confirmed. It would serve some 40 more devices of a region, in its first two sessions.
 
@@ -71,7 +71,7 @@ The seeds 928111 to 928114, 928121 to 928124 and 928131 to 928134 were new. Each
 | seconds outside the limits | 4,568 | 4,421 |
 | a host's data, GB a month | 3.1 to 3.6 | 3.1 to 3.6 |
 
-Seeds 928112, 928121 and 928131 are outside their limits nearly throughout with either build, and for 1 to 4 s longer with the new. They are not traced. The other eight fell from 992 to 838 s.
+Seeds 928112, 928121 and 928131 are outside their limits nearly throughout with either build, and for 1 to 4 s longer with the new. They were [traced later](four-traces.md), with 928122. The other eight fell from 992 to 838 s.
 
 ## What stands in the way
 The two slow sessions were not traced. One was decided after 13.8 s. The other was decided after 2.3 s, and had told half of its devices after 2.6.
