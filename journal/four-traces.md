@@ -23,7 +23,7 @@ The allowance held it instead, and one of over four tolerances gets no room. A l
 | 928121, bus 38244 | 296 | 9 |
 | 928131, bus 17023 | 296 | 296 |
 
-Their costs rose by 0.01 at most. Sixteen new trees of 3,000 buses (771001 to 771016, two sessions each) had no such overload to lose. They had 56 marks before and after, and were decided after 1.66 and 1.67 s in the mean.
+Their costs rose by 0.02 at most, of 4 to 7. Sixteen new trees of 3,000 buses (771001 to 771016, two sessions each) had no such overload to lose. They had 56 marks before and after, and were decided after 1.66 and 1.67 s in the mean.
 An exporting line that has ranges behind it still counts no fall. It would need the others' part of that, for which a bus lacks the impedance that it shares with them.
 
 **The third line gives its room up.** Its inverter has three phases, and one of them binds. That phase bears the price of curtailing all three, which is about twice the typical price, and there `room::wastefulness` takes it that wasting power surely pays.
