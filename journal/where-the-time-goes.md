@@ -180,3 +180,77 @@ Its two worst sessions were run again at "Drop a test of release 0.2's curves, a
 | 927034 | decided after 35.3 s | decided after 6.4 s, and 99.90% served |
 
 `verify` finds no breach in either. It calls the second late, since its last bus applies after 352 s, while `sim` counts it as applied after 48 s. [The same difference](quick-waves.md#the-tail) on a small tree was a device that is lost after its vote.
+
+## After the quicker waves, simulated
+
+### The answer
+**In the real layout no session fails, and an ordinary one takes less than half as long.** Three new regions served **99.97%**, and all 120 tree-sessions were committed.
+The median commit takes 5.1 to 5.6 times the limit, where it took 10.1 to 12.8. **The share did not rise:** the older build served 99.98% of the same regions, so these seeds have nothing that the mended failures need.
+The tail beside a fault is as long as before, a host sends 13 to 18% more, and the simulator computes a quarter more.
+
+This compares "Give the region's latest share, and list what its runs left untraced" with "Name the corrections and the connections' limits in the README". The commands and the method are those of the last section, but each program's own `timing` read its record.
+Nobody had seen the seeds 941101 to 941103, and each was run once. The second is an evening, with `--start 18.25`.
+**The new build's run of 941101 is not verified.** `verify` was cut off at 200 s, having taken 150 s on the old build's record. Only that run's totals were kept, and a `?` stands for the rest.
+
+| for the three seeds | before | now |
+| --- | --- | --- |
+| **served, %** | 99.96, 99.97, 99.98 | 99.98, **99.93**, 99.99 |
+| on the worst tree | 99.85, 99.90, 99.98 | ?, **99.76**, 99.95 |
+| failed tree-sessions, of 40 | 0, 0, 0 | 0, 0, 0 |
+| devices that answered, but were left out. They are all that were not served | 60, 52, 20 | 38, **129**, 18 |
+| served by a commit with a mark, % of the served | 92, 0, 84 | ?, 0, 84 |
+| marks in the median commit | 4, 0, 1 | 4, 0, 1 |
+| decided, in the median commit, s | 4.7, 5.2, 4.5 | 2.3, 2.5, 2.1 |
+| the slowest decision, s | 18.4, 8.3, 6.6 | 10.7, 5.7, 5.5 |
+| the largest tree decided after, s | 4.9 to 8.3 | 2.6 to 5.7, without the first seed |
+| 99.9% told, in the median commit, s | 7.0, 6.8, 6.1 | 3.1, 3.3, 2.6 |
+| the same in the worst, s | never, never, 23.9 | never, never, **never** |
+| the last served device told, in the worst, s | 34.0, 40.5, 39.0 | 31.3, 21.2, 22.1 |
+| a bus's votes: mean | 3.2, 3.2, 2.8 | 2.8, 3.2, 2.7 |
+| most | 25, 23, 19 | 20, 22, 14 |
+| seconds outside the limits | 430, 247, 748 | ?, 160, 645 |
+| breaches that `verify` found | 1, 0, 0 | **?**, 0, 0 |
+| a host's data, GB a month: mean | 3.16, 3.08, 2.92 | **3.61, 3.49, 3.45** |
+| the busiest | 8.2, 10.0, 7.1 | **14.7, 13.5, 9.6** |
+| the simulator's processor time, s | 2,569, 2,501, 2,744 | **3,198, 3,151, 3,513** |
+| its wall time, s | 272, 183, 303 | 284, 199, 288 |
+
+*Never* is a commit that leaves out more than 0.1% of its tree's reachable devices.
+The old breach is in session 4 of the largest tree: the line to bus 15862 is exposed by 36%, although other setpoints protect it. The new build may have it too.
+
+The next tables give the range over the seeds 941102 and 941103, with the older build in brackets.
+
+| seconds from the forecast, in the median commit | half of the hosts | 90% | the last | the last, in the worst commit |
+| --- | --- | --- | --- | --- |
+| have voted once | 1.2 to 1.5 (1.6 to 2.0) | 1.7 to 2.0 (3.3 to 3.9) | 2.1 to 2.5 (4.5 to 5.2) | 5.5 to 5.7 (6.6 to 8.3) |
+| have cast the vote that counts | 1.4 to 1.6 (2.4 to 3.1) | 1.8 to 2.2 (4.0 to 4.5) | 2.1 to 2.5 (4.5 to 5.2) | the same |
+| have released | 2.4 to 3.0 (5.0 to 5.5) | 2.4 to 3.0 (5.5 to 5.7) | 2.7 to 3.3 (6.8 to 7.3) | 34.1 to 46.5 (39.3 to 47.5) |
+| have applied | 2.5 to 3.1 (5.1 to 5.6) | 2.6 to 3.2 (5.7 to 6.3) | 3.3 to 4.1 (7.1 to 7.7) | 34.1 to 46.6 (40.5 to 47.6) |
+| **the limit:** 50 ms for each slow hop on the longest path | | | 0.55 to 0.65 | |
+
+| until 90% had applied, the average host was | % of the time, in the median commit |
+| --- | --- |
+| solving with its neighbours, until its vote | 54 to 55 (49 to 53) |
+| waiting for the other votes | 24 to 26 (28 to 31) |
+| waiting for the commit to come | 9.8 (5.0 to 5.7) |
+| waiting for devices and neighbours to release | 4.0 to 4.8 (2.5 to 2.6) |
+| done | 5.4 to 5.5 (5.9 to 8.0) |
+
+All of that is waiting for links and timers, since simulated processors and disks take no time.
+
+| why the last were last | commits, of 80 | seconds lost, in the median | at most |
+| --- | --- | --- | --- |
+| before the decision: a bus waited for its neighbours before its first vote | 69 (60) | 2.0 to 2.4 (4.5 to 4.8) | 5.7 (8.3) |
+| a bus had to vote again | 5 (13) | 1.8 to 3.0 (3.0 to 3.4) | 3.9 (5.2) |
+| a vote was slow to come | 3 (4) | 1.7 to 1.8 (2.3 to 3.2) | 1.8 (3.7) |
+| a fault, at the bus or elsewhere | 3 (3) | 2.6 (4.9) | 2.7 (7.4) |
+| the last to apply: a fault at or beside the bus | 30 (28) | **15.8 to 18.7** (16.1 to 17.7) | 43.2 (40.4) |
+| it waited for the commit | 33 (33) | 0.2 to 0.3 (0.3 to 0.9) | 1.3 (16.0) |
+| it waited for devices and neighbours to release | 17 (19) | 0.2 to 0.5 (0.8 to 1.0) | 1.1 (2.3) |
+
+### What stands in the way
+1. **The other layout.** The target also asks for 99% with every link slow, and no whole region has been run so since 0.4.0.
+2. **Devices that answer and are left out** are now the whole loss. In the evening they rose from 52 to 129, which is not traced. The later commit "Wait for no holdover at a bus that is older than the fleet's first session" is not in these runs.
+3. **The waves before the first vote.** They are the longest step in 69 commits of 80, and take about four times the limit. [Knowing the ranges before the forecast](quick-waves.md) would save two of the four.
+4. **The timer of a silent device.** In three commits of eight, the last bus still applies a quarter of a minute or more after the others in the median, and up to 43 s.
+5. **A host's cost has risen,** and these runs do not say by which change. Leases and copies are 2.39 of the first seed's 3.61 GB. Real hosts have not been measured at this size since 0.4.0.
