@@ -40,3 +40,7 @@ The rows need time. With the forecast as soon as the tree had formed, the first 
 - **Rows from the service.** It issues a session as soon as it has a table, and a first session that fails is a better start than any guess. Waiting 100 s to gain 8 would serve nobody. This was reasoned, and not built.
 - **The outlook's 24 hours,** chosen by the host's clock. That would suit a fleet that starts at any hour, but needs 24 times the rows in each bundle, and a time zone. Not built.
 - **Balanced trees** keep their scenarios of the sun, and get no rows.
+
+## What stands in the way
+**The first session of `generate --unbalanced` at 12,000 buses still fails.** With the rows, 120 s ahead and on `bursty` links, it failed on all of the new seeds 942002 to 942005: twice for a gap, once for want of a lower bound, and once as not converged.
+The one warm session that followed was decided after 23.8 s. None is traced. The rows are solved without limits, and these trees' limits bind along the trunk, which is our guess at the cause.
