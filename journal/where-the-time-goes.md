@@ -254,3 +254,17 @@ All of that is waiting for links and timers, since simulated processors and disk
 3. **The waves before the first vote.** They are the longest step in 69 commits of 80, and take about four times the limit. [Knowing the ranges before the forecast](quick-waves.md) would save two of the four.
 4. **The timer of a silent device.** In three commits of eight, the last bus still applies a quarter of a minute or more after the others in the median, and up to 43 s.
 5. **A host's cost has risen,** and these runs do not say by which change. Leases and copies are 2.39 of the first seed's 3.61 GB. Real hosts have not been measured at this size since 0.4.0.
+
+### Harder runs, on one tree of 40,000 buses
+These are of the commit "Record where the time goes in three new regions" alone, on new seeds, at noon. They ran side by side on 32 cores, once each, and are far too short to show a share of 99%.
+All served every reachable device, and `verify` found no breach.
+
+| seed, layout and faults | session | decided, s | applied, s | left out | marks | s outside the limits | a host's GB a month: mean; busiest | processor time, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 941104, every link slow, `outages` | 1 | 24.4 | 41.7 | 964 | 22 | 18 | **84; 176** | 2,106 |
+| 941105, real, `area-sites` from 66 s | 1, 2 | 3.0, 2.5 | 5.3, 20.8 | 969, 3,111 | 81, 391 | 14 | 4.5; 12.3 | 843 |
+| 941106, real, `area-devices` from 125 s | 1, 2 | 2.8, **45.0** | 4.4, **74.6** | 935, 5,593 | 37, 37 | **595** | 9.6; 23.3 | 1,364 |
+
+With every link slow, half of the hosts had applied after 34.4 s, and 90% after 39.0 s. Leases and copies are 71 of the 84 GB, which are scaled up from one cold session.
+After the area's devices fell silent, the decision took 45 s, and the last reachable device was told after 46.3 s. One bus applied after the deadline, so `sim` calls that session late.
+That tree was outside its limits nearly throughout, also before the outage, and a mark reached 0.24 pu. None of this is traced.
