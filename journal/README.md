@@ -129,6 +129,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [The central solver](central-solver.md): one interior-point run on the tree, for unbalanced feeders.
 - [The deadline](deadline.md): where it was met and where not, from commit to commit, and on 120,000 buses.
 - [Many machines](many-machines.md): runs on up to 1,000 real machines, and a whole region with a zone that loses its power.
+- [The region on real machines](region-on-machines.md): its 1,000 hosts in real time, with every link slow and in the real layout.
 - [Proving 0.3.0](releasing-0.3.md): results from one commit, a central solver on the same outages, and what 24,000 new seeds found.
 - [Open faults that two runs show to have no fix](two-runs.md): late writes, stopped and wrong clocks, second copies and switches.
 - [What the checks excuse](excuses.md): why each excuse stays, which have no such reason, and six that a second reading narrowed.
