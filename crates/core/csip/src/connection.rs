@@ -47,8 +47,8 @@ impl Limiting {
 }
 
 impl Offer {
-    /// The limits that it carries, if any, and the session that has committed them.
-    pub fn limits(&self) -> Option<(Session, Envelope)> {
+    /// The limits that it carries, if any, and any session that has committed them.
+    pub fn limits(&self) -> Option<(Option<Session>, Envelope)> {
         if let Purpose::Limits(session, limits) = self.purpose { Some((session, limits)) } else { None }
     }
 }
@@ -126,8 +126,7 @@ impl EndDevice {
                 is_silent: problem.is_some(),
                 ceiling: None,
             }),
-            followed: (followed.map(|(session, limits)| (Some(session), limits)))
-                .or(sent.filter(|_| !may_hold_former).map(|default| (None, default))),
+            followed: followed.or(sent.filter(|_| !may_hold_former).map(|default| (None, default))),
             doubt: problem.map(|problem| self.with_complaint(problem, now.instant)),
             is_polled: true,
             memo: Some(self.memo(now.instant)),

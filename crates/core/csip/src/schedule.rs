@@ -48,8 +48,8 @@ pub enum Purpose {
     Parking,
     /// The fallback, in place of a former server's control.
     Cover,
-    /// A session's limits for a connection, under any order. Its power means nothing.
-    Limits(Session, Envelope),
+    /// A session's limits for a connection, or else its floors, under any order. Its power means nothing.
+    Limits(Option<Session>, Envelope),
 }
 
 /// What a client says of a control.

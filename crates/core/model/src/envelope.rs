@@ -21,8 +21,6 @@ const RESERVE_SHARE: f64 = 0.2;
 /// For each [`narrowing`](Terms::narrowing): the share of its rise that a limit may make, and of its height above the floor that it may keep.
 const STEPS: [(f64, f64); 7] =
     [(1.0, 1.0), (0.3, 1.0), (0.0, 1.0), (0.0, 1.0), (0.0, 0.6), (0.0, 0.3), (0.0, 0.0)];
-/// From this one on, a limit may fall to its floor at once, and the tube no longer holds the former limits.
-const FALLING_FROM: u8 = 3;
 
 /// The most real power that a site may export and import. Neither is negative.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -142,12 +140,14 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// From this [`narrowing`](Self::narrowing) on, a limit may fall to its floor at once, and the tube no longer holds the former limits.
+    pub const FALLING_FROM: u8 = 3;
     /// At this [`narrowing`](Self::narrowing) a connection has its floors.
     pub const MOST_NARROWING: u8 = STEPS.len() as u8 - 1;
 
     /// For a connection that may have anything from its floors to all that it asks.
     pub fn free(device: &Device) -> Self {
-        Self { held: device.unlimited().into(), narrowing: FALLING_FROM, ..Self::default() }
+        Self { held: device.unlimited().into(), narrowing: Self::FALLING_FROM, ..Self::default() }
     }
 
     /// For a client that holds nothing but its floors.
@@ -257,7 +257,7 @@ impl Bid {
         // Rounding must not leave it above what is asked, nor the last step above the floors.
         let mut highest = if kept_share > 0.0 { kept.min(asked) } else { floors };
         let drifted_mw = *held.of(is_export) - DRIFT_SHARE * device.most_p();
-        let lowest_mw = if terms.narrowing < FALLING_FROM { drifted_mw } else { 0.0 };
+        let lowest_mw = if terms.narrowing < Terms::FALLING_FROM { drifted_mw } else { 0.0 };
         let fall_mw = (*highest.of(is_export) - floors.of(is_export).max(lowest_mw)).max(0.0);
         Self { device: *device, wanted, terms, is_export, highest, fall_mw }
     }
@@ -287,7 +287,7 @@ impl Bid {
     pub fn tube(&self, expected_mw: f64) -> InjectionRange {
         let ends = |p: f64| {
             let new = EnvelopeSpan::from(self.limits(p));
-            let span = if self.terms.narrowing < FALLING_FROM { new.with(self.terms.held) } else { new };
+            let span = if self.terms.narrowing < Terms::FALLING_FROM { new.with(self.terms.held) } else { new };
             span.cut(self.wanted)
         };
         let [one, other] = self.ends_mw().map(|p| ends(p).map(|end| end - p));
@@ -401,7 +401,7 @@ mod tests {
                 let done = Power { p: p_done, q: 0.0 };
                 prop_assert!(bid.proved(p).contains(done));
             }
-            prop_assert!(narrowing >= FALLING_FROM || bid.tube(p).covers(&bid.proved(p)));
+            prop_assert!(narrowing >= Terms::FALLING_FROM || bid.tube(p).covers(&bid.proved(p)));
             prop_assert!(narrowing < Terms::MOST_NARROWING || !bid.can_narrow());
         }
     }

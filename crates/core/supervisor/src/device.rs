@@ -226,7 +226,7 @@ pub(crate) struct DeviceVisits {
     polled_at: Instant,
     started_at: Instant,
     /// Of a connection: the newest that are committed.
-    limits: Option<(feederwide_model::Session, feederwide_model::Envelope)>,
+    limits: Option<(Option<feederwide_model::Session>, feederwide_model::Envelope)>,
 }
 
 impl DeviceVisits {

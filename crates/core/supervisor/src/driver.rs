@@ -41,8 +41,8 @@ pub enum Request {
     },
     /// Offer a connection's client some limits, for long enough that it can poll again.
     Limit {
-        /// The session that has committed them.
-        session: Session,
+        /// The session that has committed them, unless they are its floors for want of any.
+        session: Option<Session>,
         /// The limits. The driver lowers them to any order's.
         limits: Envelope,
         /// Offer nothing new from this time on.

@@ -256,7 +256,7 @@ impl Supervisor {
         self.open = Some(ticket);
     }
 
-    /// Takes the limits that the newest commit has for its connections, by their positions. Any other gets none.
+    /// Takes the limits that the newest commit has for its connections, by their positions. Any other gets its floors.
     pub fn limit(&mut self, session: Session, limits: &[(usize, Envelope)]) {
         for (position, device) in self.devices.iter_mut().enumerate() {
             device

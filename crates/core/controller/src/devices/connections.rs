@@ -72,6 +72,11 @@ impl Devices {
         !self.connections.is_empty()
     }
 
+    /// Whether the session has found no room for the limits that they hold.
+    pub fn have_limits_given_way(&self) -> bool {
+        self.narrowing >= Terms::FALLING_FROM
+    }
+
     /// Takes what a driver knows, if the device is a connection. Returns whether that may change the problem.
     pub fn set_client(&mut self, device: usize, facts: DeviceFacts) -> bool {
         let Some((own, client)) = self.connections.get_mut(&device).zip(facts.client) else { return false };

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 /// A connection's limits, as an operator sees them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LimitsStatus {
-    /// The session that committed them. Those of the default control have none.
+    /// The session that committed them. Its floors need none.
     pub session: Option<Session>,
     /// The most that it may export.
     pub export_kw: f64,
@@ -43,7 +43,10 @@ impl DeviceVisits {
         }
     }
 
-    pub fn set_limits(&mut self, limits: Option<(Session, Envelope)>) {
+    /// Without `committed` ones it is offered its floors. That control supersedes whatever a former server has left.
+    pub fn set_limits(&mut self, committed: Option<(Session, Envelope)>) {
+        let (session, limits) = committed.unzip();
+        let limits = Some((session, limits.unwrap_or(self.device.floors())));
         self.needs_reading |= std::mem::replace(&mut self.limits, limits) != limits;
     }
 
@@ -98,7 +101,7 @@ impl DeviceVisits {
         let status = &mut self.reporter.status;
         status.state = match followed {
             Some((None, _)) => DeviceState::Released,
-            Some((session, _)) if session == self.limits.map(|(own, _)| own) => DeviceState::Following,
+            Some((session, _)) if session == self.limits.and_then(|(own, _)| own) => DeviceState::Following,
             Some(_) | None => DeviceState::Unconfirmed,
         };
         status.limits = followed.map(|(session, Envelope { export_mw, import_mw })| LimitsStatus {

@@ -25,6 +25,9 @@ const CLEAR_TOLERANCES: f64 = 3.0;
 const REACH_S: f64 = 10.0;
 /// A control outlasts the fault that kept its client from the next by at most this.
 const CONTROL_S: f64 = 800.0;
+/// The reason of a session that has failed for a limit of the network has some of these words.
+const FOR_A_LIMIT: [&str; 4] =
+    ["the best setpoints", "no setpoints were found", "for want of devices", "too wide for any proof"];
 
 impl SessionHistory {
     /// What the commit chose a connection's limits under. Without a commit, its client has its floors.
@@ -190,9 +193,10 @@ impl Connection<'_> {
         let from_s = span_s.start + self.allowances.clock_error_s + ROUNDING_S;
         let is_unproved = |row: &KeptRow| {
             let lately_s = open_s.start..row.time_s;
-            // An order, or a fault since the vote, may leave it less.
+            // An order, a fault since the vote or a refutation may leave it less.
             let may_be_less =
-                self.orders(&lately_s).next().is_some() || (row.session.is_none() && self.is_hit(&lately_s));
+                self.orders(&lately_s).next().is_some()
+                    || (row.session.is_none() && (self.is_hit(&lately_s) || self.is_refuted(row.time_s)));
             let least = if may_be_less { self.least_allowed(&lately_s) } else { own.span().least };
             !own.span().with(least).contains(row.limits) && row.session <= Some(session)
         };
@@ -203,7 +207,7 @@ impl Connection<'_> {
         })
     }
 
-    /// It takes up only committed limits, in their order, and falls back only for a fault.
+    /// It takes up only committed limits, in their order, and falls back only for a fault or a refutation.
     fn check_rows(&self) -> Checked {
         let mut newest = None;
         for row in self.history.kept.get(&self.at).into_iter().flatten() {
@@ -214,6 +218,7 @@ impl Connection<'_> {
                 None if newest.is_none() || self.is_hit(&now_s) || self.orders(&now_s).next().is_some() => {
                     continue;
                 }
+                None if self.is_refuted(row.time_s) && EnvelopeSpan::from(self.device.floors()).contains(row.limits) => continue,
                 None => (Promise::SafeFailure, "fell back, although nothing had failed"),
                 Some(None) => (Promise::Converged, "took up limits that were never committed"),
                 Some(Some(own)) => {
@@ -265,6 +270,16 @@ impl Connection<'_> {
 
     fn least_allowed(&self, span_s: &Range<f64>) -> Envelope {
         self.orders(span_s).fold(self.device.floors(), |least, order| least.min(self.ceiling(order)))
+    }
+
+    /// Whether a session has failed for a limit of the network, between the last limits that it took up and this time.
+    fn is_refuted(&self, time_s: f64) -> bool {
+        let rows = self.history.kept.get(&self.at).into_iter().flatten().take_while(|row| row.time_s <= time_s);
+        let taken = rows.filter_map(|row| row.session).max();
+        let later = self.history.sessions.iter().filter(|&(&session, _)| Some(session) > taken);
+        later.filter_map(|(_, own)| own.reason.as_ref()).any(|(at_s, reason)| {
+            *at_s <= time_s + DEADLINE.as_secs_f64() && FOR_A_LIMIT.iter().any(|words| reason.contains(words))
+        })
     }
 
     /// Whether a fault can have kept its client from its server, so that it shows in this time.

@@ -58,7 +58,7 @@ impl LimitedClient {
     pub fn take_change(&mut self, now: Instant) -> Option<(Option<Session>, Envelope)> {
         self.following.take_if(|(_, ends_at)| *ends_at <= now);
         let followed = self.following.and_then(|(offer, _)| offer.limits());
-        let kept = followed.map_or((None, self.default), |(session, limits)| (Some(session), limits));
+        let kept = followed.unwrap_or((None, self.default));
         (std::mem::replace(&mut self.logged, kept) != kept).then_some(kept)
     }
 }

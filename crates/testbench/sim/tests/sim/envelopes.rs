@@ -92,8 +92,7 @@ fn connections_keep_every_promise_through_faults_and_orders() {
 }
 
 #[test]
-#[should_panic(expected = "it keeps more than its floors")]
-fn known_issue_a_session_that_fails_even_at_the_floors_leaves_the_higher_limits() {
+fn a_session_that_fails_even_at_the_floors_leaves_only_those() {
     let mut case = streets(1.0, 0.0005, 2);
     (0..160).for_each(|bus| case.conditions_mut(Session(2)).scale_load(bus, -10.0));
     let record = passed(&case, &real(Options::default())).record;

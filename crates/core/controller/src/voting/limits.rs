@@ -1,0 +1,29 @@
+//! Which limits a bus offers its connections. They take no part in the changeover, so that waits for nobody.
+
+use super::{Basis, Voting};
+use crate::{Action, Cause};
+use feederwide_agreement::Failure;
+
+impl Voting {
+    /// Those of the newest commit. If a later session has failed for a limit of the network that left these no room, they get their floors.
+    pub(super) fn offer_limits(&mut self, Basis { iteration, .. }: Basis, out: &mut Vec<Action>) {
+        if !iteration.devices().has_connections() || !self.agreement.is_caught_up() {
+            return;
+        }
+        let committed = self.agreement.committed();
+        if let Some(Failure { session, reason }) = self.agreement.failure()
+            && (session, Cause::from(reason)) == (iteration.session(), Cause::Limit)
+            && session > committed
+            && iteration.devices().have_limits_given_way()
+        {
+            self.refuted = Some(committed);
+        }
+        let part = self.agreement.own_part().filter(|_| self.refuted != Some(committed));
+        let offered = Some((committed, part.map(|(commit, _)| commit.candidate)));
+        if std::mem::replace(&mut self.offered, offered) != offered {
+            let allotments = part.iter().flat_map(|(_, plan)| &plan.allotments);
+            let limits = allotments.map(|one| (one.device, one.limits));
+            out.push(Action::Limit(committed.number(), limits.collect()));
+        }
+    }
+}
