@@ -2,13 +2,16 @@
 //!
 //! The physics is worked out from those notes afterwards, so that it never competes with the nodes for a core.
 
+use crate::connection::Connection;
 use crate::feed::instant;
 use crate::outages::{Loss, Outage};
 use anyhow::{Context, Result};
-use feederwide_model::{BusId, DeviceId, HostId, Instant, Terminals};
-use feederwide_node::listen;
+use feederwide_csip::LONGEST_CONNECTION_POLL;
+use feederwide_host::Now;
+use feederwide_model::{BusId, DeviceId, HostId, Instant, Terminals, UnixTime};
+use feederwide_node::{listen, unix_micros};
 use feederwide_plant::Registers;
-use feederwide_supervisor::Answer;
+use feederwide_supervisor::{Answer, Request};
 use feederwide_testnode::logbook::{Happening, Logbook};
 use feederwide_testnode::plant::Call;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -31,16 +34,34 @@ struct State {
     logbook: Logbook,
     began: std::time::Instant,
     units: HashMap<DeviceId, (BusId, Registers)>,
-    /// The sites that are cut off, each with its buses.
-    isolated: HashMap<HostId, HashSet<BusId>>,
+    connections: HashMap<DeviceId, (BusId, Connection)>,
+    /// How often their clients poll.
+    poll: Duration,
+    isolated: Isolated,
+}
+
+/// The sites that are cut off, each with its buses.
+#[derive(Default)]
+struct Isolated(HashMap<HostId, HashSet<BusId>>);
+
+impl Isolated {
+    fn keeps_apart(&self, host: HostId, bus: BusId) -> bool {
+        self.0.iter().any(|(&site, buses)| (site == host) != buses.contains(&bus))
+    }
 }
 
 /// Starts devices that listen at `address` and keep the logbook `name` in `dir`. Also returns the address bound.
 pub(crate) fn start(address: SocketAddr, dir: &Path, name: &str) -> Result<(Gateway, SocketAddr)> {
     let listener = listen(address).with_context(|| format!("binding the plant to {address}"))?;
     let logbook = Logbook::open(dir, name, Vec::new()).context("opening the plant's logbook")?;
-    let state =
-        State { logbook, began: std::time::Instant::now(), units: HashMap::new(), isolated: HashMap::new() };
+    let state = State {
+        logbook,
+        began: std::time::Instant::now(),
+        units: HashMap::new(),
+        connections: HashMap::new(),
+        poll: LONGEST_CONNECTION_POLL,
+        isolated: Isolated::default(),
+    };
     let gateway = Gateway(Arc::new(Mutex::new(state)));
     let address = listener.local_addr()?;
     tokio::spawn(serve(listener, gateway.clone()));
@@ -72,18 +93,24 @@ pub(crate) fn allow_many_connections() -> std::io::Result<()> {
 async fn serve(listener: TcpListener, gateway: Gateway) {
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(obey(stream, gateway.clone()))),
+            Ok((stream, socket)) => {
+                let gateway = gateway.clone();
+                tokio::spawn(async move {
+                    let _ = obey(stream, socket, &gateway).await;
+                    gateway.state().connections.values_mut().for_each(|(_, own)| own.hang_up(socket));
+                });
+            }
             Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
         }
     }
 }
 
 /// Ends when the node hangs up or dies. A line that its death cut short is no order.
-async fn obey(stream: TcpStream, gateway: Gateway) -> Result<()> {
+async fn obey(stream: TcpStream, socket: SocketAddr, gateway: &Gateway) -> Result<()> {
     let mut lines = BufReader::with_capacity(1024, stream).lines();
     while let Some(line) = lines.next_line().await? {
         let calls: Vec<Call> = serde_json::from_str(&line)?;
-        let answers = serde_json::to_string(&gateway.state().serve(&calls))? + "\n";
+        let answers = serde_json::to_string(&gateway.state().serve(socket, &calls))? + "\n";
         lines.get_mut().write_all(answers.as_bytes()).await?;
     }
     Ok(())
@@ -112,11 +139,17 @@ async fn run_timers(gateway: Gateway) {
         let expired =
             state.units.iter().filter(|(_, (_, unit))| unit.expiry().is_some_and(|expiry| expiry <= now));
         let devices: Vec<_> = expired.map(|(&device, _)| device).collect();
+        state.let_clients_poll();
         state.note_changes(devices, now);
     }
 }
 
 impl Gateway {
+    /// Before any node starts: the clients of connections are to poll this often.
+    pub fn set_poll(&self, poll: Duration) {
+        self.state().poll = poll;
+    }
+
     /// A fault that keeps a device out of reach begins or ends.
     pub fn cut_off(&self, bus: BusId, device: DeviceId, begins: bool) {
         self.state().unit(bus, device).cut_off(begins);
@@ -129,7 +162,7 @@ impl Gateway {
 
     /// From now on this `host` reaches only the devices of these `buses`, and no other does. Without any, that ends.
     pub fn isolate(&self, host: HostId, buses: Option<HashSet<BusId>>) {
-        let isolated = &mut self.state().isolated;
+        let isolated = &mut self.state().isolated.0;
         isolated.remove(&host);
         isolated.extend(buses.map(|buses| (host, buses)));
     }
@@ -150,10 +183,36 @@ impl State {
         registers
     }
 
-    fn serve(&mut self, calls: &[Call]) -> Vec<Option<Answer>> {
-        let now = self.now();
+    fn clocks(&self) -> Now {
+        Now { instant: self.now(), wall: UnixTime::from_secs_f64(unix_micros() as f64 / 1e6) }
+    }
+
+    fn let_clients_poll(&mut self) {
+        let now = self.clocks();
+        for (&device, (bus, connection)) in &mut self.connections {
+            let unit = self.units.get_mut(&device);
+            let is_online = unit.is_none_or(|(_, unit)| unit.serve(now.instant, Request::Read).is_some());
+            let news = connection.advance(|host| is_online && !self.isolated.keeps_apart(host, *bus), now);
+            if let Some((session, limits)) = news {
+                self.logbook.note(Happening::Limited(*bus, device, session, limits));
+            }
+        }
+    }
+
+    fn serve(&mut self, socket: SocketAddr, calls: &[Call]) -> Vec<Option<Answer>> {
+        let (now, clocks) = (self.now(), self.clocks());
         let serve = |call: &Call| {
-            if self.isolated.iter().any(|(&host, buses)| (host == call.from) != buses.contains(&call.bus)) {
+            if let Some(device) = call.connection {
+                let new = || (call.bus, Connection::new(device, self.poll, now));
+                let (_, connection) = self.connections.entry(call.device).or_insert_with(new);
+                // The deadline is by the node's own clock.
+                let request = match call.request {
+                    Request::Limit { session, limits, .. } => Request::Limit { session, limits, until: Instant::NEVER },
+                    other => other,
+                };
+                return Some(connection.visit(socket, call.from, request, clocks));
+            }
+            if self.isolated.keeps_apart(call.from, call.bus) {
                 return None;
             }
             let unit = self.unit(call.bus, call.device);
@@ -183,17 +242,16 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use feederwide_supervisor::Request;
 
     #[tokio::test]
     async fn a_site_can_be_cut_off_before_its_devices_have_been_reached() {
         let folder = tempfile::tempdir().unwrap();
-        let (gateway, _) = start(([127, 0, 0, 1], 0).into(), folder.path(), "plant").unwrap();
+        let (gateway, socket) = start(([127, 0, 0, 1], 0).into(), folder.path(), "plant").unwrap();
         let (bus, device) = (BusId(1), DeviceId(1));
         let call =
-            |host| Call { from: HostId(host), bus, device, start: 0, cap_mw: None, request: Request::Read };
+            |host| Call { from: HostId(host), bus, device, start: 0, cap_mw: None, connection: None, request: Request::Read };
         gateway.isolate(HostId(0), Some([bus].into()));
-        assert!(gateway.state().serve(&[call(1)])[0].is_none());
-        assert!(gateway.state().serve(&[call(0)])[0].is_some());
+        assert!(gateway.state().serve(socket, &[call(1)])[0].is_none());
+        assert!(gateway.state().serve(socket, &[call(0)])[0].is_some());
     }
 }

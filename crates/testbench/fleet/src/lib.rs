@@ -7,6 +7,7 @@
 //! - A [`ScriptedFleet`] tells those machines when to fail, and their record what failed.
 
 mod allowances;
+mod connection;
 mod feed;
 mod fitting;
 mod gateway;

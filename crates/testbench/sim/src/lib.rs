@@ -46,7 +46,7 @@ pub use bounds::with_drawn_bounds;
 pub use costs::{HostCost, Traffic, Work};
 pub use digest::Digests;
 pub use hard::Hardship;
-pub use machine::{BusStatus, DiskContents};
+pub use machine::{BusStatus, DiskContents, LimitedClient};
 pub use meters::Meters;
 pub use observer::run;
 pub use options::{Bug, DeviceOptions, Faults, Options};

@@ -6,7 +6,7 @@
 
 use crate::sampler::Sampler;
 use feederwide_controller::{Event, EventKind};
-use feederwide_model::{BusId, DeviceId, HostId, Position, Session};
+use feederwide_model::{BusId, DeviceId, Envelope, HostId, Position, Session};
 use feederwide_node::extensions::Observer;
 use feederwide_node::{Bundle, StoreCounters, unix_micros};
 use feederwide_plant::Mode;
@@ -44,6 +44,8 @@ pub enum Happening {
     Used(HostId, Usage),
     /// A simulated device of this bus took up a mode.
     Steered(BusId, DeviceId, Mode),
+    /// A simulated connection of this bus took up these limits: a session's, or else its floors.
+    Limited(BusId, DeviceId, Option<Session>, Envelope),
     /// A simulated stepper of this bus took a step for this session, and now stands here.
     Moved(BusId, DeviceId, Session, Position),
     /// A simulated battery gave its state of charge for a forecast, or a solar plant got an offer.

@@ -3,7 +3,7 @@
 //! Over TCP the node sends one line holding a JSON array of [`Call`]s. The plant answers with one line holding an array
 //! of their [`Answer`]s, with `null` for a device that is out of reach.
 
-use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Position, Site};
+use feederwide_model::{BusId, Device, DeviceId, DeviceTiming, HostId, Position, Site};
 use feederwide_node::devices::{Answers, Driver, Requests};
 use feederwide_supervisor::{Answer, Failure, Request};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,9 @@ pub struct Call {
     pub start: Position,
     /// The cap that it has been set up with, if it has one.
     pub cap_mw: Option<f64>,
+    /// All of it, if it is a connection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub connection: Option<Device>,
     /// What it is asked.
     pub request: Request,
 }
@@ -65,10 +68,9 @@ impl Driver for PlantConfig {
             let caps = site.devices.iter().map(|device| (0, device.fallback_mw));
             let setups = caps.chain(site.steppers().iter().map(|one| (one.position, None)));
             let read = |(device, (start, cap_mw))| {
-                (
-                    device,
-                    Call { from: self.host, bus: site.bus, device, start, cap_mw, request: Request::Read },
-                )
+                let connection = site.devices.iter().find(|own| own.id == device && own.is_connection()).copied();
+                let (from, bus, request) = (self.host, site.bus, Request::Read);
+                (device, Call { from, bus, device, start, cap_mw, connection, request })
             };
             reads.extend(site.equipment().zip(setups).map(read));
         }

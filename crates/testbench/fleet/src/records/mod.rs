@@ -139,6 +139,9 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
         let (buses, what) = match happening {
             Happening::Reported(bus, event) => (from_ref(bus), What::Report(event.clone())),
             Happening::Steered(bus, device, mode) => (from_ref(bus), mode.observed_at(*device)),
+            Happening::Limited(bus, device, session, limits) => {
+                (from_ref(bus), What::Limited(*device, *session, *limits))
+            }
             Happening::Moved(bus, device, session, to) => {
                 (from_ref(bus), What::Moved(*device, *session, *to))
             }
@@ -203,6 +206,9 @@ pub(crate) fn follow(plant: &mut Plant, network: &feederwide_grid::Network, time
     match *what {
         Happening::Steered(_, device, mode) if let Some(device) = network.device_index(device) => {
             plant.steer(time_s, device, mode)
+        }
+        Happening::Limited(_, device, _, limits) if let Some(device) = network.device_index(device) => {
+            plant.limit(time_s, device, limits)
         }
         Happening::Moved(bus, device, _, to) if let Some(bus) = network.bus_index(bus) => {
             plant.move_stepper(time_s, bus, device, to)

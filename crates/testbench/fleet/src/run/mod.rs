@@ -68,9 +68,6 @@ impl<'a> Run<'a> {
     ///
     /// Each run draws its own addresses, so that several can share a machine.
     pub fn new(case: &'a Case, processes: usize, mut options: Options) -> Result<Self> {
-        if case.has_connections() {
-            bail!("`run` has no clients for connections, so use `sim`");
-        }
         let (block, port) = (rand::random_range(1..=200), rand::random_range(10_000..30_000));
         let division = Division::new(case, Host::on_loopback(processes, block, port))?;
         let division = if options.failover { division.with_standbys()? } else { division };
@@ -110,7 +107,8 @@ impl<'a> Run<'a> {
             .and_then(|all| all.with_power_cuts(self.options.power_cuts(case)?).merge(&self.true_case, out));
         self.options.write_into(case, out)?;
         let summary = summary.and_then(|summary| Ok(Summary { plant: plant?, ..summary }))?;
-        let allowances = allowances(&self.division, &self.options, &self.scheduled_faults);
+        let mut allowances = allowances(&self.division, &self.options, &self.scheduled_faults);
+        allowances.quick_poll_s = Some(self.options.connection_poll().as_secs_f64());
         allowances.write(out)?;
         fs::remove_dir_all(&dir).with_context(|| format!("removing {}", dir.display()))?;
         Ok(Summary { served: served_in(case, out, &allowances)?, ..summary })

@@ -55,6 +55,8 @@ pub(super) struct Orchestrator<'a> {
     current: Option<(Session, Instant)>,
     /// When each session's forecast was first sent, in seconds since 1970.
     issued: BTreeMap<Session, f64>,
+    /// How long the clients of any connections take to fetch their limits.
+    poll: Option<Duration>,
     say: &'a dyn Fn(&str),
 }
 
@@ -64,6 +66,7 @@ impl<'a> Orchestrator<'a> {
         let Options { links, layout, method: solver, policy, period, seed, devices, .. } = run.options;
         let (division, case) = (&run.division, run.division.case());
         let (gateway, address) = gateway::start((Ipv4Addr::LOCALHOST, 0).into(), dir, "plant")?;
+        gateway.set_poll(run.options.connection_poll());
         let settings = Settings { solver, policy, rate_bit_s: links.rate_bit_s(), broker: None };
         let bundles = division.write_bundles(dir, &settings)?;
         let revert_s = devices.timing.revert.as_secs() as u16;
@@ -84,6 +87,7 @@ impl<'a> Orchestrator<'a> {
             deliveries: JoinSet::new(),
             current: None,
             issued: BTreeMap::new(),
+            poll: case.has_connections().then(|| run.options.connection_poll()),
             say,
         })
     }
@@ -105,6 +109,10 @@ impl<'a> Orchestrator<'a> {
             sleep(span).await;
         }
         self.take_due_steps().await?;
+        if let Some(poll) = self.poll {
+            (self.say)(&format!("waiting {} s for the connections to poll", poll.as_secs()));
+            sleep(poll + feederwide_csip::UNVISITED).await;
+        }
         let (elapsed, usage) = (began.elapsed(), usage::measure(&self.nodes.processes).await);
         Ok(Summary {
             sessions: self.tracker.outcomes(),

@@ -5,7 +5,8 @@ use feederwide_model::{Envelope, Instant, Session};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-pub(super) struct LimitedClient {
+/// One such client.
+pub struct LimitedClient {
     default: Envelope,
     /// With the time at which it ends.
     following: Option<(Offer, Instant)>,
@@ -50,6 +51,7 @@ impl LimitedClient {
         }
     }
 
+    /// When the control that it follows ends.
     pub fn ends_at(&self) -> Option<Instant> {
         self.following.map(|(_, ends_at)| ends_at)
     }

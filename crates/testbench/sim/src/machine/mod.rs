@@ -21,6 +21,7 @@ mod wire;
 
 pub(crate) use atlas::Atlas;
 pub use by_hand::{BusStatus, DiskContents};
+pub use limited::LimitedClient;
 pub(crate) use clock::unix_time;
 pub(crate) use copies::FormerCopy;
 pub(crate) use devices::Equipment;
