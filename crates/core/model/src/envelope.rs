@@ -108,6 +108,11 @@ impl Device {
         self.kind == DeviceKind::Connection
     }
 
+    /// Whether the export that it prefers is its customer's sun, which is lost unless it is taken.
+    pub fn can_lose_sun(&self) -> bool {
+        matches!(self.kind, DeviceKind::Solar | DeviceKind::Connection)
+    }
+
     /// The limits of a connection that no session goes below. Its client also keeps them while it has no others.
     pub fn floors(&self) -> Envelope {
         let floor = |mw: Option<f64>| mw.unwrap_or(f64::MAX).clamp(0.0, self.most_p());

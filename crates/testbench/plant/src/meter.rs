@@ -5,7 +5,7 @@ use crate::device::{Mode, Unit};
 use feederwide_grid::fairness::{Loss, Rule};
 use feederwide_grid::{Case, Storage};
 use feederwide_lookahead::Offers;
-use feederwide_model::{DeviceKind, Forecast, Session};
+use feederwide_model::{Envelope, Forecast, Session};
 use feederwide_record::ChargeRow;
 
 /// What a device offers its energy at as a session begins, and how full it is if it is a store.
@@ -47,7 +47,7 @@ impl Meter {
     /// For those devices of the bus with this index that have a capacity, or fall under a rule of fairness.
     pub fn new(case: &Case, bus: usize) -> Self {
         let devices = case.network().devices_at(bus).enumerate();
-        let is_plant = |device: usize| case.network().devices()[device].1.kind == DeviceKind::Solar;
+        let is_plant = |device: usize| case.network().devices()[device].1.can_lose_sun();
         let has_rule = case.rule_at(bus) != Rule::LeastCost;
         let units =
             devices.filter(|&(_, device)| case.storage(device).is_some() || has_rule && is_plant(device));
@@ -61,6 +61,13 @@ impl Meter {
             unit.mode = mode;
             // It has no physics, so it takes each curve to be at its proved point.
             unit.v_pu = mode.neutral_pu();
+        }
+    }
+
+    /// Likewise, a connection takes up these limits.
+    pub fn limit(&mut self, time_s: f64, device: usize, limits: Envelope) {
+        for (_, unit) in self.advance(time_s).iter_mut().filter(|(nth, _)| *nth == device) {
+            unit.set_limits(limits);
         }
     }
 

@@ -108,7 +108,7 @@ type Solved = (OptimumRow, Vec<OptimalSetpoint>, Vec<(DeviceId, Loss)>);
 
 fn solve(problem: &Problem, source: BusId, session: Session) -> Result<Solved, SolveError> {
     let started = Instant::now();
-    let posed = problem.with_bids(&problem.bids(|_, device| feederwide_model::Terms::free(device)));
+    let posed = problem.with_free_bids();
     let problem = &posed.problem();
     let optimum = optimum(problem).map_err(|stalled| SolveError::Stalled(source, session, stalled))?;
     let row = OptimumRow {

@@ -1,10 +1,10 @@
-//! How a tree's solar plants share the curtailment that its limits need.
+//! How a tree's solar plants and connections share the curtailment that its limits need.
 //!
 //! A rule only gives each plant other costs for a session, so the controllers know nothing of it, and prove the session as
 //! ever. `docs/study/fairness.md` is the manual, and `journal/fairness.md` has what was tried.
 
 use crate::{Case, Conditions, Problem, SESSIONS_AN_HOUR};
-use feederwide_model::{Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Offer, Power};
+use feederwide_model::{Device, DeviceId, DeviceRange, KW_PER_MW, Offer, Power};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -70,7 +70,7 @@ impl Loss {
     /// That of each plant of a `problem` in one session, if its devices give these `powers`.
     pub fn of_each(problem: &Problem, powers: impl IntoIterator<Item = Power>) -> Vec<(DeviceId, Self)> {
         let plants =
-            problem.devices().zip(powers).filter(|((_, device, _), _)| device.kind == DeviceKind::Solar);
+            problem.devices().zip(powers).filter(|((_, device, _), _)| device.can_lose_sun());
         plants
             .map(|((_, device, range), given)| (device.id, Self::in_session(device, range, given.p)))
             .collect()
@@ -107,7 +107,7 @@ impl Losses {
     pub fn offers(&self, case: &Case, forecast: &Conditions) -> BTreeMap<usize, Offer> {
         let plant = |(index, &(bus, device)): (usize, &(usize, Device))| {
             let rule = Some(case.rule_at(bus))
-                .filter(|&rule| rule != Rule::LeastCost && device.kind == DeviceKind::Solar)?;
+                .filter(|&rule| rule != Rule::LeastCost && device.can_lose_sun())?;
             Some((
                 index,
                 bus,
@@ -117,11 +117,13 @@ impl Losses {
         let plants = Vec::from_iter(case.network().devices().iter().enumerate().filter_map(plant));
         let (price, price_of_losses) =
             (forecast.energy_price, forecast.energy_price + forecast.loss_price_used());
+        // From a connection's `cost_p` to that of a plant which asks the same, and back.
+        let as_plant = |device: &Device, cost_p| if device.is_connection() { price.min(0.0) - cost_p } else { cost_p };
         // What a plant asks for the first of its sun that it gives up, and for the last.
         let own_prices = |index: usize| {
             let (device, range) = (case.network().devices()[index].1, forecast.ranges[index]);
             [sun_mw(&device, range), 0.0]
-                .map(|p| price - device.cost_p + 2.0 * device.cost_pp * (range.p_ref - p))
+                .map(|p| price - as_plant(&device, device.cost_p) + 2.0 * device.cost_pp * (range.p_ref - p))
         };
         let worst =
             Worst::of(case, plants.iter().map(|&(index, bus, lost)| (bus, lost, own_prices(index)[0])));
@@ -134,7 +136,7 @@ impl Losses {
                 .min((FLOOR_SHARE_MAX * own).max(lost_on_path[bus] * price_of_losses));
             let first = (own * worst.discount(case, bus, lost, own)).max(floor);
             let cost_pp = (last - first) / (2.0 * sun);
-            let cost_p = price - first + 2.0 * cost_pp * (range.p_ref - sun);
+            let cost_p = as_plant(&device, price - first + 2.0 * cost_pp * (range.p_ref - sun));
             (first < own && sun > LEAST_SHARE * device.s_max_mva && !forecast.costs.contains_key(&index))
                 .then_some((index, Offer { cost_p: Some(cost_p), cost_pp: Some(cost_pp) }))
         };

@@ -27,10 +27,15 @@ impl<'a> Meters<'a> {
 
     pub fn take(&mut self, entry: &Entry) {
         let network = self.case.network();
-        let Happening::Steered(_, device, mode) = entry.what else { return };
+        let (Happening::Steered(_, device, _) | Happening::Limited(_, device, ..)) = entry.what else { return };
         let Some(index) = network.device_index(device) else { return };
         let bus = network.devices()[index].0;
-        self.meters[bus].steer(entry.unix_us as f64 / 1e6, index - network.devices_at(bus).start, mode);
+        let (time_s, nth) = (entry.unix_us as f64 / 1e6, index - network.devices_at(bus).start);
+        match entry.what {
+            Happening::Steered(.., mode) => self.meters[bus].steer(time_s, nth, mode),
+            Happening::Limited(.., limits) => self.meters[bus].limit(time_s, nth, limits),
+            _ => {}
+        }
     }
 
     /// Reads every battery, as a session begins.

@@ -4,7 +4,7 @@ use super::DeviceEnd;
 use feederwide_central::optimum;
 use feederwide_grid::fairness::{Loss, Rule};
 use feederwide_grid::{Case, Problem, SESSIONS_AN_HOUR, Tree};
-use feederwide_model::{DeviceId, DeviceKind, Session};
+use feederwide_model::{DeviceId, Session};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -96,11 +96,12 @@ fn without_rule(
 ) -> Option<(f64, Vec<(DeviceId, Loss)>)> {
     let (mut plain, own) = (posed.conditions(session).clone(), &case.conditions(session).costs);
     plain.costs.retain(|index, _| {
-        own.contains_key(index) || case.network().devices()[*index].1.kind != DeviceKind::Solar
+        own.contains_key(index) || !case.network().devices()[*index].1.can_lose_sun()
     });
     let plain = Problem::new(posed.network(), tree, &plain);
-    let [ruled, least] =
-        [posed.problem(tree, session), plain].map(|problem| optimum(&problem).ok().flatten());
+    let both = [posed.problem(tree, session), plain].map(Problem::with_free_bids);
+    let [ruled, plain] = both.each_ref().map(|own| own.problem());
+    let [ruled, least] = [ruled, plain].map(|problem| optimum(&problem).ok().flatten());
     let (ruled, least) = ruled.zip(least)?;
     let more = plain.assess(&ruled.setpoints).cost - least.physical.cost;
     Some((more / SESSIONS_AN_HOUR, Loss::of_each(&plain, least.setpoints)))

@@ -11,7 +11,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use feederwide_grid::fairness::Loss;
 use feederwide_grid::statistics::upper_median;
 use feederwide_grid::{Case, Conditions, Problem, SESSIONS_AN_HOUR, Tree};
-use feederwide_model::{BusId, DeviceKind, KW_PER_MW, Power, Session, tolerance};
+use feederwide_model::{BusId, KW_PER_MW, Power, Session, tolerance};
 use flate2::{Compression, write::GzEncoder};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -164,7 +164,7 @@ fn add_devices(problem: &Problem, ends: &[DeviceEnd], columns: &mut Columns) -> 
     let mut total_mw = 0.0;
     for ((_, device, range), &DeviceEnd { control, output }) in problem.devices().zip(ends) {
         let curtailed_mw =
-            if matches!(device.kind, DeviceKind::Solar | DeviceKind::Connection) && control != Control::Off {
+            if device.can_lose_sun() && control != Control::Off {
                 (range.p_ref - output.p).max(0.0)
             } else {
                 0.0

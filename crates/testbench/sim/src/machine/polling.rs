@@ -209,6 +209,7 @@ impl Machine {
         let Some((session, limits)) = self.limited_client(device).take_change(queue.now) else { return };
         let (bus, position) = self.atlas.devices[&device];
         let index = self.equipment(bus).first + position;
+        self.equipment(bus).meter.limit(queue.now.as_secs_f64(), position, limits);
         queue.log_at_device(
             self.buses[self.place_of(bus)].index,
             HostEvent::Limited(index, session.map(meant), limits),

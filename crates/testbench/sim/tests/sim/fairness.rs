@@ -63,6 +63,19 @@ fn each_rule_spares_the_worst_plant_and_is_proved() {
 }
 
 #[test]
+fn a_rule_spares_the_worst_connection_too() {
+    let [least, proportional] = ["least_cost", "proportional"].map(|rule| {
+        let case = street(rule, "", "").unwrap().with_connections(1.0, 0.0005, 1);
+        let mut lost = [100.0; 6];
+        for row in record_of(&case, &Options::default()).envelopes {
+            lost[row.device.0 as usize - 1] -= 1000.0 * row.allotment.limits.export_mw / SESSIONS as f64;
+        }
+        lost.into_iter().fold(0.0, f64::max)
+    });
+    assert!(proportional < 0.7 * least, "{least} {proportional}");
+}
+
+#[test]
 fn a_cost_in_the_forecast_goes_before_the_rule() {
     assert!(lost(&street("evened", "", "").unwrap())[0] > 5.0);
     assert!(lost(&street("evened", "", "100").unwrap())[0] < 0.1);

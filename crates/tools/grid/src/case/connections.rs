@@ -113,6 +113,11 @@ impl<'a> Problem<'a> {
             .collect()
     }
 
+    /// The same problem, in which each connection may get anything from its floors to all that it asks.
+    pub fn with_free_bids(self) -> ReducedProblem<'a> {
+        self.with_bids(&self.bids(|_, device| Terms::free(device)))
+    }
+
     /// The same problem, with each of these connections as the ordinary device that [stands for it](Bid::posed).
     pub fn with_bids(self, bids: &BTreeMap<usize, Bid>) -> ReducedProblem<'a> {
         self.with_devices(bids.iter().map(|(&at, bid)| (at, bid.posed(self.energy_price()))))

@@ -316,7 +316,7 @@ impl Archive {
     fn losses_in(&self, rows: &[Row]) -> Result<BTreeMap<DeviceId, Loss>> {
         let mut own_limit = self.0.prepare_cached("SELECT kw FROM own_limits WHERE device = ?")?;
         let mut losses = BTreeMap::<DeviceId, Loss>::new();
-        for row in rows.iter().filter(|row| row.kind == "solar") {
+        for row in rows.iter().filter(|row| matches!(&*row.kind, "solar" | "connection")) {
             let most_kw: Option<f64> =
                 own_limit.query_row([row.device.0.cast_signed()], |row| row.get(0)).optional()?;
             let (sun_kw, hours) =
