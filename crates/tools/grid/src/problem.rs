@@ -128,14 +128,20 @@ impl<'a> Problem<'a> {
         changed
     }
 
-    /// The same problem, with each solar plant that has sun this many times as large.
+    /// The same problem, with each solar plant that has sun, and each connection that exports, this many times as large.
     pub fn with_more_solar(self, factor: f64) -> ReducedProblem<'a> {
         let mut changed = self.without([]);
         for ((_, device), DeviceRange { p_ref, p_min, p_max }) in
             changed.devices.iter_mut().zip(&mut changed.ranges)
         {
             if let Device {
-                kind: DeviceKind::Solar, s_max_mva, q_min_mvar, q_max_mvar, cost_pp, cost_qq, ..
+                kind: DeviceKind::Solar | DeviceKind::Connection,
+                s_max_mva,
+                q_min_mvar,
+                q_max_mvar,
+                cost_pp,
+                cost_qq,
+                ..
             } = device
                 && *p_ref > 0.0
             {

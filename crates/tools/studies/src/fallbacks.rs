@@ -1,13 +1,15 @@
-//! A cap for each solar inverter under which the limits hold, whichever devices are without a setpoint and whatever those then do.
+//! A cap for each solar inverter, and a floor for each connection's export, under which the limits hold, whichever devices are without a setpoint and whatever those then do.
 //!
 //! Each limit has a price, which rises while the caps use more than its room. An inverter's cap, as a share of its sun, is the
 //! inverse of what it pays, which is the proportionally fair choice. That search is a heuristic. What makes the caps safe is the
 //! last step, which lowers them until [`Problem::enclose`] proves every session.
 
-use crate::{StudyError, Sunny, sunny_trees, usable_sun_mw};
+use crate::{StudyError, Sunny, most_sun_mw, sunny_trees, usable_sun_mw};
 use feederwide_grid::progress::{JobCounter, Progress};
 use feederwide_grid::{Case, LimitExcess, Problem};
-use feederwide_model::{BusId, DeviceId, DeviceKind, InjectionRange, KW_PER_MW, Limit, Power, Session};
+use feederwide_model::{
+    BusId, Device, DeviceId, DeviceKind, InjectionRange, KW_PER_MW, Limit, Power, Session,
+};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -58,15 +60,16 @@ pub fn safe_fallbacks(case: &Case, progress: Progress) -> Result<Fallbacks, Stud
         let [mut suns, mut usable] = [(); 2].map(|()| vec![0.0; tree.devices.len()]);
         for (_, problem) in &sessions {
             for (index, (_, device, range)) in problem.devices().enumerate() {
-                suns[index] = range.p_ref.min(device.most_p()).max(suns[index]);
-                usable[index] = usable_sun_mw(device, range).max(usable[index]);
+                suns[index] = most_sun_mw(device, range).max(suns[index]);
+                let own = if device.is_connection() { suns[index] } else { usable_sun_mw(device, range) };
+                usable[index] = own.max(usable[index]);
             }
         }
         let caps = proved(&proofs, search(&proofs, &usable, &counter)?);
         for ((bus, device, _), (sun, cap)) in sessions[0].1.devices().zip(suns.into_iter().zip(caps)) {
             let (bus, [sun_kw, fallback_kw]) =
                 (sessions[0].1.sites()[bus].bus, [sun, cap].map(|mw| (mw * 1e6).round() / KW_PER_MW));
-            found.caps.extend((device.kind == DeviceKind::Solar).then_some(CapRow {
+            found.caps.extend(device.can_lose_sun().then_some(CapRow {
                 device: device.id,
                 bus,
                 sun_kw,
@@ -119,6 +122,9 @@ impl<'a> Proof<'a> {
 /// By how much each limit may be exceeded.
 fn excesses(problem: &Problem, caps: &[f64]) -> Option<Vec<LimitExcess>> {
     let ranges = problem.devices().zip(caps).map(|((_, device, range), &cap)| {
+        if device.is_connection() {
+            return Device { fallback_mw: Some(cap), ..*device }.range_at_floors(range);
+        }
         let alone = InjectionRange::without_setpoint(
             device,
             range,

@@ -95,7 +95,7 @@ fn trial(
 /// A plant that never has sun does not grow, and so does not count.
 fn sunny_ratings_mva(sessions: &[(Session, Problem)]) -> f64 {
     let all = sessions.iter().flat_map(|(_, problem)| problem.devices());
-    let sunny = all.filter(|(_, device, range)| device.kind == DeviceKind::Solar && range.p_ref > 0.0);
+    let sunny = all.filter(|(_, device, range)| device.can_lose_sun() && range.p_ref > 0.0);
     let mut ratings = BTreeMap::new();
     ratings.extend(sunny.map(|(_, device, _)| (device.id, device.s_max_mva)));
     ratings.values().sum()
@@ -145,10 +145,11 @@ fn with_control(sessions: &[(Session, Problem)], factor: f64) -> Result<Trial, S
             Ok::<_, StudyError>(found.map_or("the voltage collapses".into(), |one| one.to_string()))
         };
         let [grown, dark] = [factor, 1e-3].map(|factor| problem.with_more_solar(factor));
-        let [grown, dark] = [grown.problem(), dark.problem()];
-        if grown.assess(&unsteered(&grown)).worst_excess <= 0.0 {
+        if grown.problem().assess(&unsteered(&grown.problem())).worst_excess <= 0.0 {
             return Ok(Ok(0.0));
         }
+        let [grown, dark] = [&grown, &dark].map(|own| own.problem().with_free_bids());
+        let [grown, dark] = [grown.problem(), dark.problem()];
         let why = match optimum(&grown).map_err(stalled)? {
             Some(found) if found.is_exact && grown.assess(&found.setpoints).worst_excess <= 1.0 => {
                 return Ok(Ok(usable_mw(&grown) - taken_mw(&grown, &found.setpoints)));

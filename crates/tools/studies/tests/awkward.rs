@@ -57,6 +57,16 @@ fn a_session_that_has_no_solution_hosts_no_more_than_without_control() {
 }
 
 #[test]
+fn a_connection_hosts_what_its_plant_would_and_gets_a_floor_that_its_line_can_carry() {
+    let plant = unbalanced(0.0, "1", 0.0);
+    let site = plant.clone().with_connections(1.0, 0.01, 1);
+    for (of_plant, of_site) in hosted(&plant).into_iter().zip(hosted(&site)) {
+        assert!((of_site.hosted_kva / of_plant.hosted_kva - 1.0).abs() < 0.02, "{of_plant:?} {of_site:?}");
+    }
+    assert!((100.0..106.0).contains(&cap_kw(&site)), "{}", cap_kw(&site));
+}
+
+#[test]
 fn a_plant_s_own_limit_is_no_curtailment_and_bounds_its_cap() {
     let [limited, plain] = [900, 700].map(|sun_kw| balanced(&format!("1,1,0,{sun_kw},,0,700,"), &[]));
     let [free, steered] = hosted(&limited);
