@@ -8,6 +8,8 @@ from pathlib import Path
 from typing import Any
 
 import feederwide
+import pandapower
+import pandapower.networks
 import pytest
 from csip.fleet import BATTERY, FALLBACK_W, SOLAR, Fleet, wait_for
 from test_csip import start_client, told
@@ -22,10 +24,6 @@ class Street(Fleet):
         if name == "case/devices.csv":
             lines = (f"{lines[0]},fallback_import_kw", f"0,5,connection,10,,15,5000,0,{FALLBACK_W / 1000},{IMPORT_FLOOR_W / 1000}", f"{lines[2]},")
         super().write(name, *lines)
-
-    def run(self, *words: Any, **options: Any) -> Any:
-        """Without the word that the fleet is new, sessions must allow for any limits that a former one has left."""
-        return super().run(*words, *["--first-fleet"] * (words[0] == "provision"), **options)
 
     def write_forecast(self, name: str, session: int, net_kw: float) -> None:
         rows = ["3,,1,0.2,,", f"5,0,{net_kw},0,{net_kw - 0.5},{net_kw + 0.5}", "4,1,0,0,-1,1"]
@@ -89,7 +87,7 @@ def test_a_stepped_run_shows_the_limits_that_its_record_has(command: Any, tmp_pa
     assert (kept["session"] == 1).all() and list(kept["export_kw"]) == pytest.approx(list(committed["export_kw"]))
 
 
-def test_the_report_shows_the_limits_and_a_study_refuses_connections(command: Any, browser: Any, tmp_path: Path) -> None:
+def test_the_report_shows_the_limits(command: Any, browser: Any, tmp_path: Path) -> None:
     case, record = tmp_path / "case", tmp_path / "record"
     command("generate", case, "--region", "--trees", "1", "--buses", "160", "--depth", "16", "--start", "11.5", "--sessions", "1", "--connections", "1")
     command("sim", case, "--out", record, "--layout", "real", "--machines", "3")
@@ -97,5 +95,26 @@ def test_the_report_shows_the_limits_and_a_study_refuses_connections(command: An
     page = browser.new_page()
     page.goto((record / "report.html").as_uri())
     page.locator("#devices", has_text="may export").wait_for(state="attached")
-    with pytest.raises(subprocess.CalledProcessError):
-        command("hosting", case)
+
+
+@pytest.mark.parametrize("unbalanced", [False, True])
+def test_devices_become_connections_with_their_loads_and_the_same_power_flow(unbalanced: bool) -> None:
+    case = feederwide.generate(30, 5, sessions=2, unbalanced=unbalanced)
+    before, load_kw = case.power_flow(2), case.forecast[case.forecast["device"].isna()]["p_kw"].sum()
+    case.make_connections(case.devices["kind"] != "flex", floor_kw=0.5)
+    assert set(case.devices["kind"]) == {"connection", "flex"}
+    assert case.forecast[case.forecast["device"].isna()]["p_kw"].sum() < load_kw
+    assert list(case.power_flow(2)["v_pu"]) == pytest.approx(list(before["v_pu"]), abs=1e-6)
+    record = case.simulate(links="lan")
+    assert (record.sessions["outcome"] == "applied").all() and record.envelopes["export_kw"].max() > 0.5
+
+
+def test_an_imported_network_gets_connections_and_safe_floors() -> None:
+    net = pandapower.networks.create_kerber_landnetz_freileitung_1()
+    for bus in net.load["bus"]:
+        pandapower.create_sgen(net, bus, p_mw=0.03, controllable=True)
+    case = feederwide.from_pandapower(net)
+    case.make_connections()
+    floors = case.safe_fallbacks()
+    assert len(floors) == len(net.load) and (floors["fallback_kw"] < floors["sun_kw"]).any()
+    assert (case.simulate(links="lan").sessions["outcome"] == "applied").all()

@@ -12,6 +12,7 @@ from typing import Any
 import pandas as pd
 
 from . import _native, _tables
+from ._connections import with_connections
 from ._errors import require
 from ._pandapower.setpoints import apply as apply_to_pandapower
 from ._progress import long_work
@@ -129,6 +130,25 @@ class Case:
         widest_pu, share = self.limits["v_margin_pu"].max(), self.limits["i_margin_share"].max()
         note = f"{CURVES_NOTE}, and sessions aim up to {widest_pu:g} pu and {share:.0%} inside the limits. Their forecasts should assume high sun"
         self.notes = [note, *(other for other in self.notes if not other.startswith(CURVES_NOTE))]
+
+    def make_connections(self, which: "pd.Series[bool] | bool" = True, *, floor_kw: float = 1.5, margin_kw: float = 0.5, loads: bool = True) -> None:
+        """Turns devices into connections, which get limits on their export and import (docs/operate/envelopes.md).
+
+        Those at one bus and on the same phases become one site, which has the number of the first and is forecast to do what they prefer.
+
+        Args:
+            which: Marks the devices. By default, all.
+            floor_kw: The floor of each export limit. Imports are not limited.
+            margin_kw: By how much a site may differ from its forecast.
+            loads: Whether the load on the same phases of its bus is behind the site's meter. If not, it is other customers'.
+        """
+        require("floor_kw", floor_kw, 0)
+        require("margin_kw", margin_kw, 0)
+        self._checked()
+        members = self.devices[(self.devices["kind"] != "connection") & which]
+        if len(members):
+            vars(self).update(with_connections(self._tables(), members, floor_kw, margin_kw, loads))
+            self._checked()
 
     def power_flow(self, session: int = 1, setpoints: pd.DataFrame | None = None, positions: pd.DataFrame | None = None) -> pd.DataFrame | None:
         """The exact AC power flow of a session, or None if the voltage collapses.
