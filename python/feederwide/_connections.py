@@ -68,7 +68,7 @@ class Sites:
             p_max_kw=(own["p_kw"] + margin_kw).clip(upper=most_kw),
         )
         is_member = table["device"].isin(self.members.index)
-        bounds = table[is_member].filter(["session", "bus", *FLOW_COLUMNS]).dropna(thresh=3)
+        bounds = table[is_member].filter(["session", "bus", *FLOW_COLUMNS]).dropna(thresh=3).dropna(axis=1, how="all")
         # A load's reactive power stays where it is.
         rest = table.assign(p_kw=table["p_kw"].mask(self.of_loads(table).notna(), 0.0))[~is_member]
         return pd.concat([rest, bounds, own], ignore_index=True).astype({"device": "Int64"}).sort_values("session", kind="stable", ignore_index=True)

@@ -29,8 +29,6 @@ still_fails! {
         730018_u64, "--sensors" => "the plant was beyond its limits";
     known_issue_a_bus_with_second_copies_drops_its_setpoints_for_no_newer_session:
         8100308_u64, "--curves --caps --meters" => "dropped its setpoints for no newer session";
-    known_issue_sessions_fail_while_connections_may_keep_any_limits:
-        741025_u64, "--connections --failover --layout real" => "no recovery";
     known_issue_a_connection_whose_range_may_collapse_the_voltage_fails_every_session:
         732130_u64, "--connections --orders" => "too wide for any proof";
     known_issue_an_unproved_commit_costs_more_than_the_fallbacks:
@@ -56,6 +54,7 @@ still_fails! {
 }
 
 passes! {
+    sessions_commit_while_connections_may_keep_any_limits: 741025_u64, "--connections --failover --layout real";
     a_commit_at_the_last_moment_does_not_wait_to_change_in_place:
         6100004757_u64, "--curves --strained --sites --failover --poll-s 5";
     a_wiped_host_that_boots_alone_with_a_slow_clock_calls_no_commit_failed: 6100006979_u64, "--mixed";

@@ -48,6 +48,27 @@ fn faults_cost_time_and_break_no_promise() {
 }
 
 #[test]
+fn connections_take_their_limits_although_a_host_loses_its_disk() {
+    let bench =
+        Bench::generated("--buses 30 --depth 5 --sessions 4 --start 12 --fallback-kw 0.2 --connections 0.8");
+    let fault = r#"{ session = 2, who = { machine = 1 }, after_s = 4, for_s = 0.5, do = { kind = "kill", disk = "empty" } }"#;
+    bench.write("faults.toml", &format!("fault = [{fault}]"));
+    bench.succeed(
+        "run case --out record --links lan --processes 3 --period-s 8 --layout real --faults faults.toml",
+    );
+    bench.succeed("verify case record --min-delay-ms 0");
+    let Record { envelopes, kept, .. } = Record::read(&bench.path("record")).unwrap();
+    let last = Vec::from_iter(envelopes.iter().filter(|row| row.session.0 == 4));
+    assert!(last.iter().any(|row| row.allotment.limits.export_mw > 0.002));
+    for row in last {
+        assert!(
+            kept.iter().any(|own| (own.device, own.session) == (row.device, Some(row.session))),
+            "{row:?}"
+        );
+    }
+}
+
+#[test]
 fn a_forecast_that_is_kept_from_every_bus_costs_only_its_session() {
     let bench = Bench::new(2);
     let fault = r#"{ session = 1, who = "all", do = { kind = "forecast", delivery = "never" } }"#;

@@ -125,6 +125,14 @@ impl Device {
         asked.min(self.unlimited()).max(self.floors())
     }
 
+    /// All that a connection may do under its floors, if it may also rest.
+    pub fn range_at_floors(&self, wanted: DeviceRange) -> InjectionRange {
+        let wanted = DeviceRange { p_min: wanted.p_min.min(0.0), p_max: wanted.p_max.max(0.0), ..wanted };
+        let bid =
+            Bid::new(self, wanted, Terms { narrowing: Terms::MOST_NARROWING, ..Terms::at_floors(self) });
+        bid.proved(bid.highest_mw())
+    }
+
     /// The limits of a connection that cut nothing off.
     pub fn unlimited(&self) -> Envelope {
         Envelope::both(self.most_p())
@@ -145,7 +153,7 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// From this [`narrowing`](Self::narrowing) on, a limit may fall to its floor at once, and the tube no longer holds the former limits.
+    /// From this [`narrowing`](Self::narrowing) on, a limit may fall to its floor at once.
     pub const FALLING_FROM: u8 = 3;
     /// At this [`narrowing`](Self::narrowing) a connection has its floors.
     pub const MOST_NARROWING: u8 = STEPS.len() as u8 - 1;
@@ -292,7 +300,7 @@ impl Bid {
     pub fn tube(&self, expected_mw: f64) -> InjectionRange {
         let ends = |p: f64| {
             let new = EnvelopeSpan::from(self.limits(p));
-            let span = if self.terms.narrowing < Terms::FALLING_FROM { new.with(self.terms.held) } else { new };
+            let span = if self.holds_former() { new.with(self.terms.held) } else { new };
             span.cut(self.wanted)
         };
         let [one, other] = self.ends_mw().map(|p| ends(p).map(|end| end - p));
@@ -333,6 +341,11 @@ impl Bid {
     /// Whether more [`narrowing`](Terms::narrowing) could still lower a limit.
     pub fn can_narrow(&self) -> bool {
         self.highest.max(self.device.floors()) != self.device.floors()
+    }
+
+    /// Whether its tube holds the former limits. No fall could make room for those.
+    fn holds_former(&self) -> bool {
+        !(Terms::FALLING_FROM..Terms::MOST_NARROWING).contains(&self.terms.narrowing)
     }
 
     fn asked(&self) -> Envelope {
@@ -406,7 +419,7 @@ mod tests {
                 let done = Power { p: p_done, q: 0.0 };
                 prop_assert!(bid.proved(p).contains(done));
             }
-            prop_assert!(narrowing >= Terms::FALLING_FROM || bid.tube(p).covers(&bid.proved(p)));
+            prop_assert!(!bid.holds_former() || bid.tube(p).covers(&bid.proved(p)));
             prop_assert!(narrowing < Terms::MOST_NARROWING || !bid.can_narrow());
         }
     }

@@ -50,7 +50,11 @@ impl Connection {
     }
 
     /// Has the client poll the hosts that it `reaches`, if that is due. Returns its limits if they are news.
-    pub fn advance(&mut self, reaches: impl Fn(HostId) -> bool, now: Now) -> Option<(Option<Session>, Envelope)> {
+    pub fn advance(
+        &mut self,
+        reaches: impl Fn(HostId) -> bool,
+        now: Now,
+    ) -> Option<(Option<Session>, Envelope)> {
         let is_due = self.next_poll <= now.instant;
         if is_due {
             self.next_poll = self.next_poll + self.setup.poll;
@@ -60,7 +64,8 @@ impl Connection {
             if *is_polled && driver.answer_at(now.instant) <= now.instant {
                 *is_polled = false;
                 driver.fetch_default();
-                let (offers, default) = (driver.fetch_controls(|_, _| true, now.instant), driver.default_limits()?);
+                let (offers, default) =
+                    (driver.fetch_controls(|_, _| true, now.instant), driver.default_limits()?);
                 let time_s = now.wall.as_micros().div_euclid(1_000_000);
                 for (id, report) in self.client.take(offers, default, time_s, now.instant) {
                     driver.take_report(id, report, None, now.instant);

@@ -207,7 +207,9 @@ impl State {
                 let (_, connection) = self.connections.entry(call.device).or_insert_with(new);
                 // The deadline is by the node's own clock.
                 let request = match call.request {
-                    Request::Limit { session, limits, .. } => Request::Limit { session, limits, until: Instant::NEVER },
+                    Request::Limit { session, limits, .. } => {
+                        Request::Limit { session, limits, until: Instant::NEVER }
+                    }
                     other => other,
                 };
                 return Some(connection.visit(socket, call.from, request, clocks));
@@ -248,8 +250,15 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (gateway, socket) = start(([127, 0, 0, 1], 0).into(), folder.path(), "plant").unwrap();
         let (bus, device) = (BusId(1), DeviceId(1));
-        let call =
-            |host| Call { from: HostId(host), bus, device, start: 0, cap_mw: None, connection: None, request: Request::Read };
+        let call = |host| Call {
+            from: HostId(host),
+            bus,
+            device,
+            start: 0,
+            cap_mw: None,
+            connection: None,
+            request: Request::Read,
+        };
         gateway.isolate(HostId(0), Some([bus].into()));
         assert!(gateway.state().serve(socket, &[call(1)])[0].is_none());
         assert!(gateway.state().serve(socket, &[call(0)])[0].is_some());

@@ -68,7 +68,8 @@ impl Driver for PlantConfig {
             let caps = site.devices.iter().map(|device| (0, device.fallback_mw));
             let setups = caps.chain(site.steppers().iter().map(|one| (one.position, None)));
             let read = |(device, (start, cap_mw))| {
-                let connection = site.devices.iter().find(|own| own.id == device && own.is_connection()).copied();
+                let connection =
+                    site.devices.iter().find(|own| own.id == device && own.is_connection()).copied();
                 let (from, bus, request) = (self.host, site.bus, Request::Read);
                 (device, Call { from, bus, device, start, cap_mw, connection, request })
             };

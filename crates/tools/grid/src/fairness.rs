@@ -69,8 +69,7 @@ impl Loss {
 
     /// That of each plant of a `problem` in one session, if its devices give these `powers`.
     pub fn of_each(problem: &Problem, powers: impl IntoIterator<Item = Power>) -> Vec<(DeviceId, Self)> {
-        let plants =
-            problem.devices().zip(powers).filter(|((_, device, _), _)| device.can_lose_sun());
+        let plants = problem.devices().zip(powers).filter(|((_, device, _), _)| device.can_lose_sun());
         plants
             .map(|((_, device, range), given)| (device.id, Self::in_session(device, range, given.p)))
             .collect()
@@ -106,8 +105,8 @@ impl Losses {
     /// By device index, the offer of each plant that is to give way for another, and has no cost in the `forecast`.
     pub fn offers(&self, case: &Case, forecast: &Conditions) -> BTreeMap<usize, Offer> {
         let plant = |(index, &(bus, device)): (usize, &(usize, Device))| {
-            let rule = Some(case.rule_at(bus))
-                .filter(|&rule| rule != Rule::LeastCost && device.can_lose_sun())?;
+            let rule =
+                Some(case.rule_at(bus)).filter(|&rule| rule != Rule::LeastCost && device.can_lose_sun())?;
             Some((
                 index,
                 bus,
@@ -118,7 +117,8 @@ impl Losses {
         let (price, price_of_losses) =
             (forecast.energy_price, forecast.energy_price + forecast.loss_price_used());
         // From a connection's `cost_p` to that of a plant which asks the same, and back.
-        let as_plant = |device: &Device, cost_p| if device.is_connection() { price.min(0.0) - cost_p } else { cost_p };
+        let as_plant =
+            |device: &Device, cost_p| if device.is_connection() { price.min(0.0) - cost_p } else { cost_p };
         // What a plant asks for the first of its sun that it gives up, and for the last.
         let own_prices = |index: usize| {
             let (device, range) = (case.network().devices()[index].1, forecast.ranges[index]);

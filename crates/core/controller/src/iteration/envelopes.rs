@@ -4,7 +4,7 @@ use super::Iteration;
 use crate::pace::Urgency;
 use crate::voting::Dispatch;
 use feederwide_agreement::Agreement;
-use feederwide_model::{Instant, Narrowing, Port, SessionId, Site};
+use feederwide_model::{Bid, Instant, Narrowing, Port, SessionId, Site};
 
 impl Iteration {
     /// Takes the limits of the newest commit from the `agreement`.
@@ -35,6 +35,9 @@ impl Iteration {
         let lacks = self.solver.lacks_room().map(|lacks| lacks && has_stepped);
         let has_asked = self.narrower.ask(site, lacks, can_narrow, is_infeasible);
         let crossing = self.strategy.time.crossing.unwrap_or_default();
+        if self.must_declare_former_limits(site) {
+            self.narrower.take_last_step();
+        }
         if let Some(steps) = self.narrower.take_steps(site, has_asked, crossing, now) {
             self.devices.narrowing = steps;
             self.needs_step = true;
@@ -58,6 +61,18 @@ impl Iteration {
             true => self.narrower.advice(site, port, self.can_narrow(), self.solver.source_impedance_pu()),
             false => Narrowing::default(),
         }
+    }
+
+    /// A balanced vote proves only the excess that the solver has declared for the tubes. If that has not done by the first
+    /// review, a connection whose former limits lie outside its tube takes its floors, where the tube holds them again.
+    fn must_declare_former_limits(&self, site: &Site) -> bool {
+        let is_outside = |(place, bid): &(usize, Bid)| {
+            let p = self.solver.setpoints()[*place].p;
+            !bid.tube(p).covers(&bid.proved(p))
+        };
+        self.strategy.has_reviewed()
+            && !self.names_ranges(site)
+            && self.solved_problem().is_some_and(|problem| problem.bids.iter().any(is_outside))
     }
 
     fn knows_of_connections(&self) -> bool {

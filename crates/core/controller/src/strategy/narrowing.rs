@@ -59,6 +59,11 @@ impl Narrower {
         self.asked != before
     }
 
+    /// Has the connections at and beyond the bus take their floors.
+    pub fn take_last_step(&mut self) {
+        self.asked[1] = Terms::MOST_NARROWING;
+    }
+
     /// The steps for its own connections, if they are news. Those show within the time of a `crossing`.
     pub fn take_steps(
         &mut self,

@@ -87,6 +87,15 @@ fn a_new_server_allows_for_a_former_one_s_control_until_its_own_has_started() {
 }
 
 #[test]
+fn without_a_commit_the_floors_supersede_a_former_server_s_control() {
+    let mut rig = Rig::bare(DeviceKind::Connection);
+    rig.supervisor.limit(Session(0), &[]);
+    rig.run(1);
+    assert_eq!(watts(&rig.obey_limits(), "opModExpLimW"), ["3000"]);
+    assert!(!rig.facts.client.unwrap().may_hold_former && rig.held_kw() == [3.0, 3.0]);
+}
+
+#[test]
 fn an_order_lowers_the_limits_and_the_default_without_a_session() {
     let mut rig = limited_to(0.007);
     rig.restrain(Some(Restraint::Cap(Cap { export_mw: Some(0.001), import_mw: None })));

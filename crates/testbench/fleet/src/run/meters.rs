@@ -27,7 +27,9 @@ impl<'a> Meters<'a> {
 
     pub fn take(&mut self, entry: &Entry) {
         let network = self.case.network();
-        let (Happening::Steered(_, device, _) | Happening::Limited(_, device, ..)) = entry.what else { return };
+        let (Happening::Steered(_, device, _) | Happening::Limited(_, device, ..)) = entry.what else {
+            return;
+        };
         let Some(index) = network.device_index(device) else { return };
         let bus = network.devices()[index].0;
         let (time_s, nth) = (entry.unix_us as f64 / 1e6, index - network.devices_at(bus).start);

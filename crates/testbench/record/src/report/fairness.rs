@@ -95,9 +95,9 @@ fn without_rule(
     session: Session,
 ) -> Option<(f64, Vec<(DeviceId, Loss)>)> {
     let (mut plain, own) = (posed.conditions(session).clone(), &case.conditions(session).costs);
-    plain.costs.retain(|index, _| {
-        own.contains_key(index) || !case.network().devices()[*index].1.can_lose_sun()
-    });
+    plain
+        .costs
+        .retain(|index, _| own.contains_key(index) || !case.network().devices()[*index].1.can_lose_sun());
     let plain = Problem::new(posed.network(), tree, &plain);
     let both = [posed.problem(tree, session), plain].map(Problem::with_free_bids);
     let [ruled, plain] = both.each_ref().map(|own| own.problem());

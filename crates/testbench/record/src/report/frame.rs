@@ -163,12 +163,11 @@ fn step_of(event: &Event) -> &'static str {
 fn add_devices(problem: &Problem, ends: &[DeviceEnd], columns: &mut Columns) -> f64 {
     let mut total_mw = 0.0;
     for ((_, device, range), &DeviceEnd { control, output }) in problem.devices().zip(ends) {
-        let curtailed_mw =
-            if device.can_lose_sun() && control != Control::Off {
-                (range.p_ref - output.p).max(0.0)
-            } else {
-                0.0
-            };
+        let curtailed_mw = if device.can_lose_sun() && control != Control::Off {
+            (range.p_ref - output.p).max(0.0)
+        } else {
+            0.0
+        };
         total_mw += curtailed_mw;
         let [from, p, q] = match control {
             Control::Setpoint(from, Power { p, q }) => [from.0.into(), p, q],

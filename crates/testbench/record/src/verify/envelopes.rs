@@ -26,8 +26,7 @@ const REACH_S: f64 = 10.0;
 /// A control outlasts the fault that kept its client from the next by at most this.
 const CONTROL_S: f64 = 800.0;
 /// The reason of a session that has failed for a limit of the network has some of these words.
-const FOR_A_LIMIT: [&str; 4] =
-    ["the best setpoints", "no setpoints were found", "for want of devices", "too wide for any proof"];
+const FOR_A_LIMIT: [&str; 3] = ["the best setpoints", "no setpoints were found", "for want of devices"];
 
 impl SessionHistory {
     /// What the commit chose a connection's limits under. Without a commit, its client has its floors.
@@ -194,9 +193,8 @@ impl Connection<'_> {
         let is_unproved = |row: &KeptRow| {
             let lately_s = open_s.start..row.time_s;
             // An order, a fault since the vote or a refutation may leave it less.
-            let may_be_less =
-                self.orders(&lately_s).next().is_some()
-                    || (row.session.is_none() && (self.is_hit(&lately_s) || self.is_refuted(row.time_s)));
+            let may_be_less = self.orders(&lately_s).next().is_some()
+                || (row.session.is_none() && (self.is_hit(&lately_s) || self.is_refuted(row.time_s)));
             let least = if may_be_less { self.least_allowed(&lately_s) } else { own.span().least };
             !own.span().with(least).contains(row.limits) && row.session <= Some(session)
         };
@@ -218,7 +216,11 @@ impl Connection<'_> {
                 None if newest.is_none() || self.is_hit(&now_s) || self.orders(&now_s).next().is_some() => {
                     continue;
                 }
-                None if self.is_refuted(row.time_s) && EnvelopeSpan::from(self.device.floors()).contains(row.limits) => continue,
+                None if self.is_refuted(row.time_s)
+                    && EnvelopeSpan::from(self.device.floors()).contains(row.limits) =>
+                {
+                    continue;
+                }
                 None => (Promise::SafeFailure, "fell back, although nothing had failed"),
                 Some(None) => (Promise::Converged, "took up limits that were never committed"),
                 Some(Some(own)) => {
@@ -274,7 +276,8 @@ impl Connection<'_> {
 
     /// Whether a session has failed for a limit of the network, between the last limits that it took up and this time.
     fn is_refuted(&self, time_s: f64) -> bool {
-        let rows = self.history.kept.get(&self.at).into_iter().flatten().take_while(|row| row.time_s <= time_s);
+        let rows =
+            self.history.kept.get(&self.at).into_iter().flatten().take_while(|row| row.time_s <= time_s);
         let taken = rows.filter_map(|row| row.session).max();
         let later = self.history.sessions.iter().filter(|&(&session, _)| Some(session) > taken);
         later.filter_map(|(_, own)| own.reason.as_ref()).any(|(at_s, reason)| {

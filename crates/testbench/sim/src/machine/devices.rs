@@ -38,7 +38,7 @@ pub(crate) struct Equipment {
     shed_mw: Vec<Option<f64>>,
     /// Likewise what bounds each, once there has been an order.
     bound_mw: BTreeMap<usize, Option<f64>>,
-    meter: Meter,
+    pub meter: Meter,
     /// The earliest [`Input::Revert`] in the event queue.
     alarm: Option<Instant>,
     /// The tree that its forecasts are for.

@@ -21,13 +21,13 @@ mod wire;
 
 pub(crate) use atlas::Atlas;
 pub use by_hand::{BusStatus, DiskContents};
-pub use limited::LimitedClient;
 pub(crate) use clock::unix_time;
 pub(crate) use copies::FormerCopy;
 pub(crate) use devices::Equipment;
 pub(crate) use driver::{Question, Reply};
 pub(crate) use faults::hits_other_buses;
 pub(crate) use inspector::{IterateDigest, SavedIterates};
+pub use limited::LimitedClient;
 pub(crate) use polling::Exchange;
 pub(crate) use register_map::has_revert_values;
 pub(crate) use wire::Link;

@@ -3,10 +3,11 @@
 use crate::{breaches, clean_sweep, passed, script, with_script};
 use feederwide_channel::LinkLayout;
 use feederwide_grid::Case;
-use feederwide_grid::generate::{Recipe, generate_region};
+use feederwide_grid::generate::{Recipe, generate, generate_region};
 use feederwide_model::{Allotment, Ground, Limit, Session};
 use feederwide_record::{Record, Served, verify};
 use feederwide_sim::{Options, as_shipped, small_failover_scenario, small_scenario};
+use std::collections::BTreeMap;
 
 /// Some streets at noon, whose homes are within `margin_mw` of their forecasts.
 fn streets(share: f64, margin_mw: f64, sessions: usize) -> Case {
@@ -92,15 +93,24 @@ fn connections_keep_every_promise_through_faults_and_orders() {
 }
 
 #[test]
-fn a_session_that_fails_even_at_the_floors_leaves_only_those() {
+fn a_session_that_fails_even_at_the_floors_leaves_those_where_the_limits_had_no_room() {
     let mut case = streets(1.0, 0.0005, 2);
     (0..160).for_each(|bus| case.conditions_mut(Session(2)).scale_load(bus, -10.0));
     let record = passed(&case, &real(Options::default())).record;
     assert!(allotments(&record, 2).next().is_none());
-    for (_, device) in case.network().devices() {
-        let last = record.kept.iter().rfind(|row| row.device == device.id).unwrap();
-        assert!(last.limits == device.floors(), "it keeps more than its floors");
-    }
+    let last = BTreeMap::from_iter(record.kept.iter().map(|row| (row.device, row.session)));
+    let at_floors = last.values().filter(|session| session.is_none()).count();
+    assert!(2 * at_floors > last.len(), "{at_floors} of {}", last.len());
+}
+
+/// Its vote proves only the excess that the solver has declared.
+#[test]
+fn a_balanced_tree_commits_beside_old_limits_that_are_far_too_high() {
+    let recipe = Recipe { buses: 12, depth: 8, sessions: 2, start_hour: 12.0, seed: 1, ..Recipe::default() };
+    let case = generate(&recipe).unwrap().with_connections(1.0, 0.0005, 1);
+    let script = script("who = 'all'; session = 1; after_s = 295; for_s = 2", "'kill', disk = 'empty'");
+    let record = passed(&case, &real(with_script(&script))).record;
+    assert!(allotments(&record, 2).any(|one| one.terms.held.most.export_mw > 2.0 * one.limits.export_mw));
 }
 
 #[test]
