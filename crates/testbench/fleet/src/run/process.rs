@@ -39,6 +39,8 @@ impl NodeProcess {
         let log = File::options().append(true).create(true).open(self.dir.join(LOG_FILE))?;
         let mut command = Command::new(program);
         command.arg("node").arg(&self.dir).args(["--die-with-parent", &std::process::id().to_string()]);
+        // With huge pages, thousands of nodes would not fit the memory.
+        command.env("MIMALLOC_ALLOW_THP", "0");
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
         self.spawned_us = unix_micros();
         self.child = Some(command.spawn().with_context(|| format!("starting node {}", self.name))?);
