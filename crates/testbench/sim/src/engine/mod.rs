@@ -5,6 +5,9 @@
 //! region that can move is a task for any idle thread. No thread waits at a barrier, so one that the operating
 //! system sets aside holds up only its surroundings, and those only bit by bit.
 //!
+//! With standbys, each region is next to a hundred others or more, so none could get ahead, and asking them all would cost more
+//! than its events. Then they move in lockstep.
+//!
 //! Every actor sees its events in the order of [`Event`], whatever the regions and threads. So one seed gives one
 //! record.
 
@@ -32,6 +35,7 @@ pub(crate) struct Engine {
     /// By actor.
     region_of: Vec<usize>,
     lookahead: Duration,
+    is_in_lockstep: bool,
     now: Instant,
 }
 
@@ -52,6 +56,7 @@ impl Engine {
     pub fn new(regions: Vec<Vec<Machine>>, lookahead: Duration) -> Self {
         let homes = regions.iter().enumerate().map(|(index, actors)| vec![index; actors.len()]);
         let region_of: Vec<usize> = homes.flatten().collect();
+        let is_in_lockstep = regions.iter().flatten().any(|actor| actor.world.has_standbys);
         let cells = regions.into_iter().enumerate().map(|(index, actors)| {
             let regions = actors.iter().flat_map(Machine::peers).map(|peer| region_of[peer as usize]);
             let adjacent: BTreeSet<usize> = regions.filter(|&other| other != index).collect();
@@ -64,7 +69,7 @@ impl Engine {
                 adjacent: adjacent.into_iter().collect(),
             }
         });
-        Self { cells: cells.collect(), region_of, lookahead, now: Instant::default() }
+        Self { cells: cells.collect(), region_of, lookahead, is_in_lockstep, now: Instant::default() }
     }
 
     /// Every event before this time has been handled.
@@ -118,6 +123,8 @@ impl Engine {
     pub fn run_until(&mut self, end: Instant) -> Vec<Entry> {
         if let [only] = &mut self.cells[..] {
             only.region.get_mut().run(end, self.lookahead, end);
+        } else if self.is_in_lockstep {
+            rayon::scope(|_| self.run_in_lockstep(end));
         } else {
             rayon::scope(|scope| (0..self.cells.len()).for_each(|index| self.start(index, end, scope)));
         }
@@ -128,13 +135,25 @@ impl Engine {
         log.into_iter().map(|(_, entry)| entry).collect()
     }
 
+    fn run_in_lockstep(&self, end: Instant) {
+        let mut reached = self.now;
+        while reached < end {
+            reached = end.min(reached + self.lookahead);
+            self.cells.par_iter().for_each(|cell| self.advance(cell, reached, end));
+        }
+    }
+
     /// Makes a task for a region, if it can move and has none.
     fn start<'a>(&'a self, index: usize, end: Instant, scope: &rayon::Scope<'a>) {
         let cell = &self.cells[index];
         if !cell.claimed.load(SeqCst) && self.horizon(cell, end).is_some() && !cell.claimed.swap(true, SeqCst)
         {
             scope.spawn(move |scope| {
-                self.advance(cell, end);
+                // The horizon is read first: all that is due before it is in the inbox by then.
+                if let Some(horizon) = self.horizon(cell, end) {
+                    self.advance(cell, horizon, end);
+                    cell.reached.store(horizon.as_micros(), SeqCst);
+                }
                 // The claim is given up before looking again, so that no neighbour's progress goes unnoticed.
                 cell.claimed.store(false, SeqCst);
                 cell.adjacent.iter().chain([&index]).for_each(|&next| self.start(next, end, scope));
@@ -142,14 +161,11 @@ impl Engine {
         }
     }
 
-    fn advance(&self, cell: &Cell, end: Instant) {
-        // The horizon is read first: all that is due before it is in the inbox by then.
-        let Some(horizon) = self.horizon(cell, end) else { return };
+    fn advance(&self, cell: &Cell, horizon: Instant, end: Instant) {
         let mut region = cell.region.lock();
         cell.inbox.lock().drain(..).for_each(|event| region.queue.insert(event));
         region.run(horizon, self.lookahead, end);
         self.post(&mut region.queue);
-        cell.reached.store(horizon.as_micros(), SeqCst);
     }
 
     /// How far a region may safely run, if that is further than it has.
