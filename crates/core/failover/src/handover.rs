@@ -105,13 +105,14 @@ impl Seat {
 
     /// Whether `peer` is a better host for the shard, and is up and hears a majority.
     fn is_better(&self, peer: &Peer, own: Fitness, now: Instant) -> bool {
-        let Some(up_since) = peer.up_since(now) else { return false };
+        let Some(up_since) = peer.up_since(now).filter(|_| self.has_candidate(peer.host)) else {
+            return false;
+        };
         let theirs = peer.fitness(self.home());
         let is_preferred = theirs.revision > own.revision || peer.host == self.home();
         // A host counts as up for some seconds after its death.
         let has_waited = peer.heard_at >= Some(up_since.max(self.revised_at) + HANDOVER_AFTER);
-        self.has_candidate(peer.host)
-            && self.unable_at.get(&peer.host).is_none_or(|&at| now >= at + HANDOVER_AFTER)
+        self.unable_at.get(&peer.host).is_none_or(|&at| now >= at + HANDOVER_AFTER)
             && theirs.revision >= own.revision
             && (theirs.condition > own.condition
                 || (theirs.condition == Condition::Well && is_preferred && has_waited))

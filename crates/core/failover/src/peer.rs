@@ -517,11 +517,12 @@ impl Peer {
             batch: u32::MAX,
             copies: Vec::new(),
         };
-        let taken = self.envelope.overhead() + encode(&message, version).len() + COPIES_OVERHEAD_BYTES;
         if !self.takes_copies(stamp.at) {
             self.outbox.clear();
         }
-        let room = if may_copy { MAX_PAYLOAD_BYTES.saturating_sub(taken) } else { 0 };
+        let taken = || self.envelope.overhead() + encode(&message, version).len() + COPIES_OVERHEAD_BYTES;
+        let has_copies = may_copy && !self.outbox.is_empty();
+        let room = if has_copies { MAX_PAYLOAD_BYTES.saturating_sub(taken()) } else { 0 };
         let (batch, fragments) = self.outbox.next_batch(room, version, stamp.at);
         Message { batch, copies: self.secrecy.seal(fragments, version), ..message }
     }

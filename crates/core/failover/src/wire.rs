@@ -10,6 +10,7 @@ use feederwide_link::{
     FRAMING, Key, KeyReply, KeyRequest, Layout, LinkKeys, Reader, TAG_BYTES, WireVersions, Writer, layout,
 };
 use feederwide_model::{DeviceId, Epoch, HostId, Instant, UnixTime};
+use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -256,7 +257,8 @@ impl Envelope {
     }
 
     fn beat_tag(key: Key, header: &[u8], message: &Message) -> u64 {
-        let Key(hash) = key.derive(&(header, message.version, encode(message, message.version)));
+        let Key(hash) =
+            key.derive(&(header, message.version, ByteBuf::from(encode(message, message.version))));
         u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
     }
 

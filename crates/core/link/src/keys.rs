@@ -63,7 +63,8 @@ pub const TAG_BYTES: usize = 16;
 impl Key {
     /// Keyed BLAKE3 of the postcard form of `context`.
     pub fn derive(&self, context: &impl Serialize) -> Self {
-        let context = postcard::to_allocvec(context).expect("plain data always serialises");
+        let context =
+            postcard::to_extend(context, Vec::with_capacity(256)).expect("plain data always serialises");
         Self(blake3::keyed_hash(&self.0, &context).into())
     }
 

@@ -94,7 +94,9 @@ impl Consumption {
 
     /// The current that it draws at this voltage.
     pub fn current(&self, voltage: Complex) -> Complex {
-        (self.at(voltage.norm()) / voltage).conj()
+        // Most loads do not depend on the magnitude, which takes longer to find than all the rest.
+        let magnitude = if self.varying.is_empty() { 1.0 } else { voltage.norm() };
+        (self.at(magnitude) / voltage).conj()
     }
 
     /// The derivative of that current in the voltage, in [rectangular](crate::rectangular) coordinates.

@@ -1,5 +1,6 @@
 //! Names for the phases of an unbalanced bus, and for the ways in which a load or device connects to them.
 
+use crate::padded;
 use nalgebra::DMatrix;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -43,6 +44,17 @@ impl Phases {
     /// The matrix that picks the phases of `part` out of these. Its transpose adds currents on `part` to these.
     pub fn selection(&self, part: &Self) -> DMatrix<f64> {
         DMatrix::from_fn(part.count(), self.count(), |row, column| f64::from(part.0[row] == self.0[column]))
+    }
+
+    /// The same, for their [padded] coordinates.
+    pub fn padded_selection(&self, part: &Self) -> padded::Matrix {
+        let mut rows = padded::Matrix::zeros();
+        for (row, digit) in part.0.iter().enumerate() {
+            if let Some(column) = self.position(*digit) {
+                rows.fixed_view_mut::<2, 2>(2 * row, 2 * column).fill_diagonal(1.0);
+            }
+        }
+        rows
     }
 
     /// The phases at these places.

@@ -172,6 +172,11 @@ impl From<Power> for Complex {
 }
 
 impl PhaseLoad {
+    /// Whether it switches a capacitor, or moves a tap.
+    pub fn has_position(&self) -> bool {
+        self.capacitor_mvar != 0.0 || self.tap_pu.is_some()
+    }
+
     /// As [`Wiring::check_load`], for whoever knows no more of the bus than its phases and whether it is a source.
     pub fn check(&self, phases: &Phases, is_source: bool, earlier: &[PhaseLoad]) -> Result<(), String> {
         if !phases.has(self.connection) {
@@ -271,7 +276,7 @@ impl Wiring {
 
     /// Sets the regulator and the switched capacitors to the positions that a session's `parts` give them.
     pub fn set_positions(&mut self, parts: &[PhaseLoad]) {
-        for part in parts.iter().filter(|part| part.capacitor_mvar != 0.0 || part.tap_pu.is_some()) {
+        for part in parts.iter().filter(|part| part.has_position()) {
             self.alter(part.connection, part.capacitor_mvar, part.tap_pu);
         }
     }

@@ -237,6 +237,19 @@ impl<'a> Problem<'a> {
         wiring
     }
 
+    /// The same, without a copy if the session leaves it as it is.
+    pub(crate) fn wiring_in_force(&self, bus: usize) -> Cow<'a, Wiring> {
+        let is_altered =
+            self.correction(bus).is_some() || self.phase_loads(bus).iter().any(PhaseLoad::has_position);
+        let is_plain =
+            |own: &&Wiring| !is_altered && own.steppers.is_empty() && own.voltage_shares == [0.0; 3];
+        self.sites()[bus]
+            .wiring
+            .as_deref()
+            .filter(is_plain)
+            .map_or_else(|| Cow::Owned(self.wiring(bus)), Cow::Borrowed)
+    }
+
     /// Each bus but the source, with its parent and the line between them. Parents come first.
     pub fn lines(&self) -> impl DoubleEndedIterator<Item = (usize, usize, Line)> + use<'a> {
         let (network, source) = (self.network, self.tree.buses.start);

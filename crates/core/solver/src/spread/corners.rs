@@ -45,16 +45,23 @@ impl Change {
 
     /// Those that a neighbour has `told` of.
     fn told(told: &SpreadMessage, phases: usize) -> Option<[Self; 2]> {
-        let numbers = told.corners.all();
-        let mut all = numbers.get(..Self::numbers_for(phases))?.chunks(2 * phases).map(super::vector);
-        let mut next =
-            || all.next().zip(all.next()).map(|(linear, more)| Self { linear, exact: linear + more });
-        Some([next()?, next()?])
+        let mut numbers = Some(told.corners.iter()).filter(|all| all.len() >= Self::numbers_for(phases))?;
+        let mut next = || {
+            let mut vector = Vector::zeros();
+            vector.as_mut_slice()[..2 * phases].fill_with(|| numbers.next().unwrap_or_default());
+            vector
+        };
+        Some(std::array::from_fn(|_| {
+            let linear = next();
+            Self { linear, exact: linear + next() }
+        }))
     }
 
     fn numbers(both: [Self; 2], phases: usize) -> Vec<f64> {
-        let all = both.into_iter().flat_map(|Self { linear, exact }| [linear, exact - linear]);
-        all.flat_map(|one| one.data.0[0].into_iter().take(2 * phases)).collect()
+        let parts = both.map(|Self { linear, exact }| [linear, exact - linear]);
+        let mut numbers = Vec::with_capacity(Self::numbers_for(phases));
+        parts.as_flattened().iter().for_each(|one| numbers.extend(&one.as_slice()[..2 * phases]));
+        numbers
     }
 
     fn mapped(self, linear: &Matrix, exact: &Matrix) -> Self {

@@ -41,9 +41,10 @@ impl Swings<'_> {
         let voltage = leg.voltage(self.point.voltage.as_slice());
         let of_steps = self.steps.voltages.as_ref().map(|own| own.extents_across(leg, voltage));
         let [ahead, back, ..] = of_steps.unwrap_or(self.voltages[leg.place()]);
+        let magnitude = voltage.norm();
         let rises = self.corners.voltages.map(|Change { linear, exact }| {
             let [linear, exact] = [linear, exact].map(|change| leg.voltage(&padded::phasors(&change)));
-            [(linear * voltage.conj()).re / voltage.norm(), (voltage + exact).norm() - voltage.norm()]
+            [(linear * voltage.conj()).re / magnitude, (voltage + exact).norm() - magnitude]
         });
         [(ahead, 1.0), (back, -1.0)].map(|(extent, sign)| {
             let [linear, exact] = rises[usize::from(sign * rises[1][0] > sign * rises[0][0])];
@@ -60,7 +61,8 @@ impl Swings<'_> {
         let farthest = |start: Complex| (0..2).fold(corner(start), |change, _| corner(current + change));
         let corners = [current, voltage, -voltage, Complex::I * voltage, -Complex::I * voltage].map(farthest);
         let magnitudes = corners.map(self.current_at(phase, of_others)).map(Reached::magnitude);
-        magnitudes.into_iter().fold(current.norm(), f64::max) - current.norm()
+        let expected = current.norm();
+        magnitudes.into_iter().fold(expected, f64::max) - expected
     }
 
     /// The window of a line with this `rating`, if it needs one and some flow lies in it.
@@ -120,16 +122,17 @@ impl Swings<'_> {
         let (current, voltage) = (self.point.current[phase], self.point.voltage[phase]);
         let [up, down] = self.of_voltage(&Leg { from: phase, ..Leg::BALANCED });
         let of_others = of_others.or(self.steps.of_others().map(|theirs| theirs.extents(phase, voltage)));
+        let magnitude = voltage.norm();
         // The same power takes more current at a lower voltage.
         let at_rise = move |change: Complex, rise: f64| {
-            (current + change) / (1.0 + rise / voltage.norm()).max(PLAUSIBLE_SHARE)
+            (current + change) / (1.0 + rise / magnitude).max(PLAUSIBLE_SHARE)
         };
         let own = move |change: Vector| padded::phasors(&change)[phase];
+        let rises = self.corners.voltages.map(|moved| (voltage + own(moved.exact)).norm() - magnitude);
+        // Among many boxes, a corner has little in common with that of the power flow.
         let misfits = [0, 1].map(|way| {
-            let (Change { linear, exact }, moved) =
-                (self.corners.currents[way], self.corners.voltages[way].exact);
-            (current + own(exact)).norm()
-                - at_rise(own(linear), (voltage + own(moved)).norm() - voltage.norm()).norm()
+            let Change { linear, exact } = self.corners.currents[way];
+            of_others.map(|_| (current + own(exact)).norm() - at_rise(own(linear), rises[way]).norm())
         });
         move |change: Complex| {
             let [more_mw, mw] = [change, current].map(|own| (own * voltage.conj()).re);
@@ -143,11 +146,8 @@ impl Swings<'_> {
                 None => 0.0,
             };
             let way = usize::from(more_mw < 0.0);
-            let moved = (voltage + own(self.corners.voltages[way].exact)).norm() - voltage.norm();
-            // Among many boxes, this corner has little in common with that of the power flow.
-            let share =
-                if moved == 0.0 || of_others.is_none() { 0.0 } else { (rise / moved).clamp(0.0, 1.0) };
-            Reached { phasor: at_rise(change, rise), misfit: share * misfits[way] }
+            let share = if rises[way] == 0.0 { 0.0 } else { (rise / rises[way]).clamp(0.0, 1.0) };
+            Reached { phasor: at_rise(change, rise), misfit: misfits[way].map_or(0.0, |all| share * all) }
         }
     }
 }

@@ -17,8 +17,8 @@ pub(crate) type IterateDigest = (Session, u64);
 /// only after the copy has reached it, so sharing this between threads cannot change a run.
 pub(crate) type SavedIterates = Arc<Mutex<BTreeMap<(Fingerprint, u64), IterateDigest>>>;
 
-/// The last iterate that was seen on a link, with its wire form.
-type Seen = Option<(Session, Vec<u8>)>;
+/// The last iterate that was seen on a link, with its digest.
+type Seen = Option<(Message, IterateDigest)>;
 
 /// Looks into a controller after everything that it does. It outlives the controller's deaths.
 #[derive(Debug, Default)]
@@ -140,13 +140,14 @@ fn estimate_digest(solver: &Solver) -> u64 {
 /// The digest of the iterate on a link, if that is not the `last` that was seen there.
 fn news(last: &mut Seen, iterate: Option<(Session, &Message)>, bytes: &mut Vec<u8>) -> Option<IterateDigest> {
     let (session, message) = iterate.map(|(session, message)| (meant(session), message))?;
-    bytes.clear();
-    message.encode(bytes);
-    if last.as_ref().is_some_and(|(then, former)| *then == session && former == bytes) {
+    if last.as_ref().is_some_and(|(former, (then, _))| *then == session && former == message) {
         return None;
     }
-    *last = Some((session, bytes.clone()));
-    Some((session, digest(bytes)))
+    bytes.clear();
+    message.encode(bytes);
+    let seen = (session, digest(bytes));
+    let former = last.replace((message.clone(), seen));
+    former.is_none_or(|(_, former)| former != seen).then_some(seen)
 }
 
 fn digest(bytes: &[u8]) -> u64 {

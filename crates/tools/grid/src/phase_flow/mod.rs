@@ -54,7 +54,7 @@ impl Problem<'_> {
         assert_eq!(setpoints.len(), self.devices().len(), "one setpoint for each device of the tree");
         let parents = std::iter::once(0).chain(self.lines().map(|(_, parent, _)| parent));
         let build = |(at, parent): (usize, usize)| {
-            let (site, own) = (&self.sites()[at], self.wiring(at));
+            let (site, own) = (&self.sites()[at], self.wiring_in_force(at));
             let legs = own.legs(&site.devices, self.phase_loads(at));
             let net = legs.net_consumption(setpoints.split_off(..site.devices.len()).unwrap_or_default());
             let (ratio, impedance) = own.branch.as_ref().map_or_else(Default::default, |branch| {
@@ -68,7 +68,7 @@ impl Problem<'_> {
                 shunt: padded(&own.shunt),
                 legs: legs.all.iter().copied().zip(net).collect(),
                 limited: own.limited(&legs),
-                voltage: own.no_load.clone().fixed_resize(Complex::ZERO),
+                voltage: Triple::from_fn(|row, _| own.no_load.get(row).copied().unwrap_or_default()),
                 current: Triple::zeros(),
             }
         };
@@ -159,5 +159,5 @@ fn wiring(site: &Site) -> &Wiring {
 }
 
 fn padded(matrix: &DMatrix<Complex>) -> Square {
-    matrix.clone().fixed_resize(Complex::ZERO)
+    Square::from_fn(|row, column| matrix.get((row, column)).copied().unwrap_or_default())
 }
