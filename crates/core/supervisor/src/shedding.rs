@@ -16,6 +16,9 @@
 //! No voltage counts that the proved point may have, so that point stays an equilibrium. Sun beyond that point is shed
 //! outright. Any more is shed along a droop, so that neighbours share it, and so that a meter's error costs little.
 //! A margin allows for that error already, and then the droop is steeper.
+//!
+//! Behind a weak line a step can overshoot. One that sheds may, but one that gives power back goes no further than the voltage
+//! allows, by the slope that the device has last measured between the two.
 
 use feederwide_model::{
     Capability, ControlMode, Device, DeviceKind, Instant, Leeway, Levels, METER_INTERVAL, Overload, Setpoint,
@@ -63,6 +66,10 @@ pub(crate) struct Shedding {
     /// The real power that takes the place of the setpoint's.
     shed_mw: Option<f64>,
     stepped_at: Instant,
+    /// The real power and the voltage that it measured at that step.
+    last: Option<(f64, f64)>,
+    /// How far its whole rating moves its voltage, together with all that moves alike.
+    reach_pu: f64,
 }
 
 impl Shedding {
@@ -113,13 +120,27 @@ impl Shedding {
         });
         let span_pu = DROOP_PU - (DROOP_PU - ROOM_PU) * self.room_pu(told) / ROOM_PU;
         let droop_pu = span_pu * (self.sign() * (binding_mw - told.p)).max(0.0) / rating_mw;
-        let for_voltage = excess_pu.map(|excess_pu| FASTEST_RATE * (excess_pu - droop_pu) / OVERLOAD_PU);
+        self.note_slope(measured.filter(|_| excess_pu.is_some()), rating_mw);
+        let for_voltage = excess_pu.map(|excess_pu| {
+            let to_bound = (excess_pu - droop_pu) / (self.reach_pu + span_pu) / elapsed.as_secs_f64();
+            (FASTEST_RATE * (excess_pu - droop_pu) / OVERLOAD_PU).max(to_bound.min(0.0))
+        });
         let speed = for_voltage.into_iter().fold(for_lines, f64::max);
 
         let from_mw = if speed > 0.0 { binding_mw } else { held_mw };
         let to_mw = from_mw + self.sign() * speed * elapsed.as_secs_f64() * rating_mw;
         self.shed_mw = Some(if self.gives_way(farthest_mw, to_mw) { farthest_mw } else { to_mw });
         (self.shed_mw, self.has_news, self.stepped_at) = (self.power(told.told_p(), None), false, now);
+    }
+
+    fn note_slope(&mut self, measured: Option<Terminals>, rating_mw: f64) {
+        let new = measured.and_then(|at| Some((at.power.p, at.v_pu?)));
+        let former = std::mem::replace(&mut self.last, new).filter(|_| self.shed_mw.is_some());
+        if let Some(((former_mw, former_pu), (mw, v_pu))) = former.zip(new)
+            && (mw - former_mw).abs() > HEADROOM_SHARE * rating_mw
+        {
+            self.reach_pu = (rating_mw * (v_pu - former_pu) / (mw - former_mw)).max(0.0);
+        }
     }
 
     /// A battery leaves room for the reactive power that it is `told`.
@@ -174,7 +195,7 @@ mod tests {
     use feederwide_model::{DeviceId, Power};
 
     /// How far the voltage still goes over its bound after a minute, if the inverter's whole rating moves it by `reach_pu`.
-    /// It is proved at half its rating, and has sun for more.
+    /// It is proved at half its rating, and has sun for more. A load nearby lowers the voltage by another 0.004 pu every 20 s.
     fn lasting_excess_pu(reach_pu: f64) -> f64 {
         let device =
             Device { control: ControlMode::Curve, ..Device::new(DeviceId(0), DeviceKind::Solar, 1.0) };
@@ -183,7 +204,7 @@ mod tests {
         let told = Setpoint { cap: Some(0.6), ..Power { p: 0.5, q: 0.0 }.into() };
         let excesses_pu = (1..60).map(|step| {
             let p = shedding.power(0.6, None).unwrap_or(0.6);
-            let excess_pu = reach_pu * (p - 0.5);
+            let excess_pu = reach_pu * (p - 0.5) - 0.004 * f64::from(step / 10);
             let measured = Terminals { power: Power { p, q: 0.0 }, v_pu: Some(1.05 + excess_pu) };
             shedding.step(
                 told,
@@ -197,14 +218,11 @@ mod tests {
     }
 
     #[test]
-    fn it_settles_at_the_bound() {
-        assert!(lasting_excess_pu(0.1) < tolerance::VOLTAGE_PU);
-    }
-
-    #[test]
-    #[should_panic(expected = "it swings")]
-    fn known_issue_it_swings_behind_a_very_weak_line() {
-        assert!(lasting_excess_pu(0.4) < tolerance::VOLTAGE_PU, "it swings");
+    fn it_settles_at_the_bound_however_weak_its_line() {
+        for reach_pu in [0.1, 0.2, 0.3, 0.4, 0.6] {
+            let excess_pu = lasting_excess_pu(reach_pu);
+            assert!(excess_pu < tolerance::VOLTAGE_PU, "it swings by {excess_pu} for {reach_pu}");
+        }
     }
 
     #[test]
