@@ -467,9 +467,13 @@ impl DeviceVisits {
     pub fn owes_client(&self, now: Instant) -> bool {
         let is_owed = matches!(self.goal(), Goal::Hold(..)) && !self.found.is_following;
         // One that has not polled by then may reach only the former holder, and must be back there before its control ends.
-        let first_poll = self.timing.revert / 3 + 2 * DeviceTiming::RETRY_AFTER;
-        let longest = if self.found.is_pending { self.timing.revert } else { first_poll };
+        let longest = if self.found.is_pending { self.timing.revert } else { self.first_poll() };
         self.found.is_polled && is_owed && now < self.started_at + longest
+    }
+
+    /// A client that is in reach has polled within this time, and that has been seen.
+    fn first_poll(&self) -> Duration {
+        self.timing.revert / 3 + 2 * DeviceTiming::RETRY_AFTER
     }
 
     pub fn awaits_lease(&self) -> bool {

@@ -79,6 +79,10 @@ impl Lapse {
         Self { has_timer: device.has_timer(), ..Self::new(timing, now) }
     }
 
+    pub fn woke_at(&self) -> Instant {
+        self.woke_at
+    }
+
     pub fn found_revert(&self) -> Duration {
         self.found_revert
     }

@@ -1,6 +1,7 @@
 //! How a visit ends, well or badly, and what the controller and the operator are told then.
 
 use super::*;
+use feederwide_model::timings::DEADLINE;
 
 impl DeviceVisits {
     pub(super) fn take_failure(
@@ -104,8 +105,19 @@ impl DeviceVisits {
         if let Some(Change::Hold(_, setpoint, _)) = change {
             self.fitness.note_refused(setpoint, &problem);
         }
-        self.tell(DeviceCondition::OutOfReach, turn);
+        let is_early = self.awaits_first_poll(turn.now);
+        self.tell(if is_early { DeviceCondition::Unknown } else { DeviceCondition::OutOfReach }, turn);
         self.fail(problem, asked, turn);
+    }
+
+    /// Whether a client has not had the time to poll since this process began to run. A session that can spare that time waits,
+    /// since it would leave out a sound device, and often for its whole rating.
+    fn awaits_first_poll(&self, now: Instant) -> bool {
+        let since = self.lapse.woke_at();
+        self.found.is_polled
+            && self.read_at <= since
+            && now < since + self.first_poll()
+            && self.first_poll() < DEADLINE / 4
     }
 
     /// Ends a visit that has failed.

@@ -21,6 +21,18 @@ fn clients_that_poll_as_often_as_they_are_asked_keep_every_promise_through_fault
     assert!(totals.applied > 30, "{totals:?}");
 }
 
+/// Every host is back 2 s before the forecast, and few clients have polled by then.
+#[test]
+fn a_session_waits_for_the_first_poll_after_a_restart() {
+    let case = crate::sunny(12, 4, 2);
+    let restart = crate::script("session = 1; who = 'all'; after_s = 297; for_s = 1", "'kill'");
+    let mut options = as_shipped(&case, crate::with_script(&restart));
+    options.devices.set_poll(Duration::from_secs(10));
+    let trial = crate::passed(&case, &options);
+    assert_eq!(crate::verdicts(&trial.summary.sessions), [feederwide_sim::Verdict::Applied; 2]);
+    assert!(trial.record.assumed.is_empty(), "{} devices are left out", trial.record.assumed.len());
+}
+
 /// Their buses apply late, which the checks of the deadline report.
 #[test]
 fn clients_that_poll_once_a_minute_never_hold_a_stale_session_or_one_beside_another() {
