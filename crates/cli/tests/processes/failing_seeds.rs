@@ -40,13 +40,11 @@ still_fails! {
     known_issue_the_cost_of_a_calm_strained_session_is_not_proved:
         643000040_u64, "--unbalanced --strained --bare" => "calm, yet the cost is not proved";
     known_issue_a_calm_session_with_mixed_features_does_not_converge:
-        6100007713_u64, "--mixed" => "calm, yet the iteration has not converged";
+        7940005155_u64, "--curves --caps --strained --poll-s 5" => "calm, yet the iteration has not converged";
     known_issue_buses_doubt_beside_a_second_copy_whose_clock_stands_still:
         2332000118_u64, "--bounds --curves --caps --orders" => "was in doubt without having voted";
     known_issue_a_client_is_left_out_although_nothing_has_failed:
-        8800000065_u64, "--mixed" => "was left out, although nothing had failed";
-    known_issue_a_silent_client_s_range_fails_the_session_after_a_restart:
-        2100004398_u64, "--mixed" => "calm, yet what the devices that are out of reach may do is too wide";
+        7940002423_u64, "--curves --caps --upgrades --orders --sites --poll-s 5 --layout real" => "was left out, although";
     known_issue_a_reload_parks_a_load_that_its_cap_held_at_0:
         6100004126_u64, "--mixed" => "fell back at";
     known_issue_a_timer_runs_out_in_a_changeover_while_the_only_witness_is_dead:
@@ -55,6 +53,11 @@ still_fails! {
 
 passes! {
     sessions_commit_while_connections_may_keep_any_limits: 741025_u64, "--connections --failover --layout real";
+    a_client_that_has_yet_to_poll_is_not_left_out: 8800000065_u64, "--mixed";
+    a_client_that_has_yet_to_poll_fails_no_session_by_its_range: 2100004398_u64, "--mixed";
+    a_client_that_has_yet_to_poll_keeps_no_session_from_converging: 6100007713_u64, "--mixed";
+    a_second_try_takes_in_a_device_that_has_come_back:
+        7900001962_u64, "--unbalanced --zip --curves --orders --device-request-ms 20";
     a_commit_at_the_last_moment_does_not_wait_to_change_in_place:
         6100004757_u64, "--curves --strained --sites --failover --poll-s 5";
     a_wiped_host_that_boots_alone_with_a_slow_clock_calls_no_commit_failed: 6100006979_u64, "--mixed";

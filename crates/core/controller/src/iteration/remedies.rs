@@ -65,7 +65,13 @@ impl Iteration {
             Remedy::NarrowEdges if !self.solver.narrow_edges() => return,
             Remedy::NarrowEdges | Remedy::ReviewRanges { is_late: false } => {}
             Remedy::StopWaiting | Remedy::HoldRoom => {}
-            Remedy::ResetMultipliers => self.solver.reset_multipliers(),
+            Remedy::ResetMultipliers => {
+                // A tree that has time for a second try has it for the news that a range is gone.
+                if self.devices.take_in_those_that_answer() {
+                    self.pose_again(site);
+                }
+                self.solver.reset_multipliers()
+            }
             Remedy::ReviewRanges { is_late: true } => self.keep_to_parts(site),
         }
         self.needs_step = true;
