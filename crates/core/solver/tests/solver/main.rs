@@ -3,6 +3,7 @@
 mod balanced;
 mod hostile;
 mod unbalanced;
+mod withdrawals;
 
 use feederwide_model::*;
 use feederwide_solver::{Message, Method, Solver};
