@@ -1,5 +1,6 @@
 //! The history's SQLite file. It shares nothing with the store but, by default, the disk, on which it leaves room.
 
+use super::UNSENT_STEP_S;
 use super::row::Row;
 use crate::HistoryConfig;
 use feederwide_model::{BusId, DeviceId};
@@ -111,6 +112,24 @@ impl Database {
                 self.unrecorded.retain(|row| seen.insert((row.unix_s as i64 / span_s, row.device)));
             }
         }
+    }
+
+    /// Marks the time between the file's last sample and the start of this process, for the devices of its `first` sample.
+    /// A disk that is old, or was full, looks just like one whose host was down. A gap of under a step is passed over.
+    pub fn note_gap(&mut self, first: &[Row], started_s: f64) -> Result<(), Unanswered> {
+        let newest = "SELECT max(unix_s) FROM history";
+        let last_s: Option<f64> =
+            self.with_connection(|own| Ok(own.query_row(newest, [], |row| row.get(0))?))?;
+        let Some(last_s) = last_s.filter(|last_s| started_s - last_s >= UNSENT_STEP_S as f64) else {
+            return Ok(());
+        };
+        let from_s = last_s.max(started_s - f64::from(self.config.keep_s)) as i64 + 1;
+        let steps =
+            (from_s / UNSENT_STEP_S..=started_s as i64 / UNSENT_STEP_S).map(|step| step * UNSENT_STEP_S);
+        for unix_s in steps.map(|unix_s| unix_s.max(from_s) as f64) {
+            self.note_lost(&Vec::from_iter(first.iter().map(|&row| Row { unix_s, ..row })));
+        }
+        Ok(())
     }
 
     /// Adds rows of one time, and drops some that are too old, or else the oldest if the file has its full size.
@@ -331,6 +350,21 @@ mod tests {
             database.append(&[row(unix_s)]).unwrap();
         }
         assert_eq!(times(&mut database), [2000, 3000]);
+    }
+
+    #[test]
+    fn an_account_shows_the_time_that_an_old_file_lacks_and_no_brief_restart() {
+        let row = |unix_s| Row { device: Some(DeviceId(7)), why: Some("order"), ..sample(unix_s, 1)[0] };
+        for (started_s, unrecorded) in [(1500, &[][..]), (3700, &["900", "1800", "2700", "3600"])] {
+            let folder = tempfile::tempdir().unwrap();
+            database(folder.path(), 100_000).append(&[row(1000)]).unwrap();
+            let mut restarted = database(folder.path(), 100_000);
+            restarted.note_gap(&[row(started_s + 10)], started_s.into()).unwrap();
+            restarted.append(&[row(started_s + 10)]).unwrap();
+            let text = database(folder.path(), 100_000).csv(View::Account, Span::default()).unwrap();
+            let marks = text.lines().filter(|line| line.contains(UNRECORDED));
+            assert_eq!(Vec::from_iter(marks.filter_map(|line| line.split(',').next())), unrecorded);
+        }
     }
 
     #[test]

@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 const QUEUED_JOBS_MAX: usize = 8;
-/// While the file's thread hangs, one row of each device stands for so long.
+/// For samples that were not kept, one row of each device stands for so long.
 const UNSENT_STEP_S: i64 = 900;
 const ANSWER_TIME: Duration = Duration::from_secs(4);
 
@@ -72,10 +72,14 @@ impl History {
         };
         let (lost, mut database, mut is_failing) =
             (Arc::clone(&history.lost), Database::new(path, config), false);
+        let mut started = Some(std::time::Instant::now());
         let work = move |job| match job {
             // Its age must show how long the host has had its disk, even if that has no samples yet.
             Job::Begin => _ = database.begun_s(),
             Job::Keep(rows, unsent) => {
+                started.take_if(|at| {
+                    database.note_gap(&rows, rows[0].unix_s - at.elapsed().as_secs_f64()).is_ok()
+                });
                 database.note_lost(&unsent);
                 let problem = database.append(&rows).err();
                 if let Some(problem) = problem.as_ref().filter(|_| !is_failing) {

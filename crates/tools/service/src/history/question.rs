@@ -133,7 +133,7 @@ impl Question {
                 if row.why == UNRECORDED {
                     inquiry.totals.missing.insert(
                         host,
-                        "its disk has lost some samples of that time, or did not take them".to_owned(),
+                        "it was down for some of that time, or its disk has lost those samples or did not take them".to_owned(),
                     );
                 }
                 *inquiry.totals.curtailed_kwh.entry(row.why).or_default() +=
