@@ -479,3 +479,24 @@ fn a_load_that_a_commit_assumes_at_its_cap_is_freed_by_the_next_commit_or_after_
         assert_eq!((bench.status().failures, bound_w(&rig.served().words)), (0, None));
     }
 }
+
+/// The cap had lowered its setpoint to the 0 that it reverts to.
+#[test]
+fn a_release_just_after_a_lifting_waits_until_the_lowered_setpoint_is_off() {
+    let rig = make(true);
+    let mut bench = Bench::starting_at(&rig, Device { q_per_p: Some(0.0), ..BATTERY });
+    bench.run(11.0);
+    bench.apply(Power { p: 0.004, q: 0.0 });
+    bench.restrain(export_cap(0.0));
+    bench.lease = (rig.now().instant, Terms { former_until: Some(Instant::default()), ..Terms::RENEW_ONLY });
+    bench.restrain(None);
+    bench.supervisor.command(Ticket(7), &Order::Release, &[]);
+    let progress = |bench: &mut Bench| {
+        bench.run(2.0);
+        let is_confirmed = bench.outputs.contains(&feederwide_supervisor::Output::Confirmed(Ticket(7)));
+        (rig.word(Model704::W_SET_ENA), is_confirmed)
+    };
+    assert_eq!(progress(&mut bench), (1, false));
+    bench.lease.0 = Instant::NEVER;
+    assert_eq!(progress(&mut bench), (0, true));
+}

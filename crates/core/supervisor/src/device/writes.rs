@@ -99,9 +99,19 @@ impl DeviceVisits {
         let state = match self.found {
             Found { is_following: true, .. } => DeviceState::Following,
             Found { is_driven: true, .. } if !self.is_on_bridge(reading) => DeviceState::Unconfirmed,
+            _ if self.may_rest_on_setpoint(reading, asked, turn.terms) => DeviceState::Unconfirmed,
             _ => self.state_when_released(asked, turn.terms),
         };
         self.rest(state, asked, turn)
+    }
+
+    /// A setpoint that a lifted cap had lowered reads just like one that has reverted to that cap. Only a write or its timer ends it.
+    fn may_rest_on_setpoint(&self, reading: &Reading, asked: Instant, terms: Terms) -> bool {
+        matches!(self.goal(), Goal::Hold(..) | Goal::Release)
+            && self.blocked_since.is_some()
+            && reading.kept_cap.is_some()
+            && reading.lacks_cap
+            && !self.lapse.has_lapsed(asked, terms)
     }
 
     /// Until when a write may be made that needs no lease. That rests on the mark, which a device without a timer lacks.
