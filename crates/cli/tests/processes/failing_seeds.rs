@@ -25,6 +25,8 @@ macro_rules! passes {
 }
 
 still_fails! {
+    known_issue_a_curve_holds_a_collapsed_voltage_down:
+        7940006828_u64, "--curves --sites --device-request-ms 20" => "the plant was beyond its limits";
     known_issue_one_late_sensor_loosens_the_limits_of_its_neighbours:
         730018_u64, "--sensors" => "the plant was beyond its limits";
     known_issue_a_bus_with_second_copies_drops_its_setpoints_for_no_newer_session:
@@ -52,6 +54,10 @@ still_fails! {
 }
 
 passes! {
+    a_load_whose_cap_is_lifted_in_a_changeover_is_released:
+        7940009246_u64, "--curves --orders --device-request-ms 20 --layout real";
+    an_untimed_inverter_rests_at_its_cap_whatever_its_steps:
+        7940008429_u64, "--unbalanced --curves --caps --untimed --failover --device-request-ms 20 --layout real";
     sessions_commit_while_connections_may_keep_any_limits: 741025_u64, "--connections --failover --layout real";
     a_client_that_has_yet_to_poll_is_not_left_out: 8800000065_u64, "--mixed";
     a_client_that_has_yet_to_poll_fails_no_session_by_its_range: 2100004398_u64, "--mixed";

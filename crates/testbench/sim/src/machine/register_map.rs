@@ -177,7 +177,11 @@ impl RegisterMap {
     /// As it comes from the factory. Its steps divide those of `wanted`.
     fn new(device: &Device, wanted: Resolution) -> Self {
         let size_w = device.s_max_mva * 1e6;
-        let is_on_a_step = |full: f64, cap: f64| cap % (full / FULL_COUNTS) < tolerance::DEVICE_MW / 4.0;
+        let is_on_a_step = |full: f64, cap: f64| {
+            // With a step just at the cap's tolerance, rounding would decide which of two counts keeps the cap.
+            let most = (cap + tolerance::DEVICE_MW / 2.0) / (full / FULL_COUNTS);
+            cap % (full / FULL_COUNTS) < tolerance::DEVICE_MW / 4.0 && (most - most.round()).abs() > 1e-9
+        };
         let watts = rating(size_w, |full| device.fallback_mw.is_none_or(|cap| is_on_a_step(full, cap)));
         let of_steps = |step: f64| {
             step * FULL_COUNTS * 10_f64.powf((device.s_max_mva / step / FULL_COUNTS).log10().ceil().max(0.0))
