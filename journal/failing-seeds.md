@@ -219,12 +219,42 @@ With those mends, six of 800 seeds from 7920000000 fail, and none is traced. See
 Seeds 81 and 798 apply late beside polling clients and standbys, the second with no fault, and 95 finds no lower bound. Those three are new, and the first two also fail without these mends.
 
 `kept::two_copies::a_former_copy_beside_an_old_disk…` passes by its timing alone: 23 of 40 other seeds of its script take the former copy's iterate, which is a known issue. One more byte in a message turned it red.
+The runs differ in whether the former copy had caught up after its reload: of 60 seeds, the 21 in which it had passed, and the other 39 failed. The test now sorts 40 seeds by that, and the others are a known issue's test.
+
+## 10,000 seeds, sorted
+Of 10,000 from 7940000000 with `--mixed`, 54 failed. The first 4,250 ran before the two mends in the second table, and the last 3,500 with both.
+
+| seeds, less 7940000000 | kind | the cause |
+| --- | --- | --- |
+| 9246 | wrong | A cap had lowered a load's setpoint to the 0 that it reverts to, and was lifted just before a release. The driver then saw no setpoint, and the release was confirmed before the write that switches it off. The load stood at 0 throughout. The release now waits for that write or the timer. |
+| 8429 | the bench's | A cap of 4,000 W and its tolerance were exactly 7,875 steps. The driver rounded down and the simulated device up, which so took its own cap for a setpoint. Such a device now gets the next rating. |
+| 6828 | wrong, open | With no fault, the loads collapse a voltage while no session commits. The inverter is far larger than its line, so beyond the nose its curve's reactive power lowers the voltage, and holds it there under the next commit. The plant has no undervoltage trip. |
+| 675, 2161, 2445 | wrong, open | Best effort commits, as unproved, setpoints that [cost more than the fallbacks](bugs/best-effort-hid-cost-behind-its-excesses.md). In 675 a full disk leaves a bus only its first vote. |
+| 6867 | wrong, open | Marks are far too wide, beside regulators and curves on an unbalanced feeder. It is not traced. |
+| 6899 | assumed away | A replaced host still runs, and its neighbour loses its disk. |
+| the other 46 | a lost session or setpoint, or too much room | 20 are behind modems, and at least one of those has no fault. 12 have too wide a range. |
+
+We had taken the wide ranges for something that no design could narrow. But most had polling clients, whose host had just started.
+
+| mend | its own gain |
+| --- | --- |
+| A session waits for a client's first poll, for up to 14 s after a start or a pause | Of 17 failing seeds that we chose for their clients or ranges, 9 pass. 7900000736, with a pause, does not. A takeover of a dark site's clients costs that wait. |
+| The second try, after 25 s, takes in devices that have returned | 7900001962 and 7940005299 pass, and 7940001003, 4691, 5155 and 5557 do not. |
+
+The ranges that are left have several faults, and each is one that the bus could not know to be narrower: a session in doubt (7900001007), a witness that was away (7940002884), or a wrong clock (7940002991). The check names none of those, and we did not widen it.
+
+Seeds 7920000081, 95 and 798, and 5330000010, which we had feared to be regressions, already passed before these mends. We did not trace why.
 
 ## Seeds of the known issues
 `feederwide sweep --seeds 1 --from SEED` has shown each, and those from 6100000000 on need `--mixed`. A change of timing can hide one.
 
 | seed | what the check finds |
 | --- | --- |
+| 8100001066, 2100001052, 7900000736, 7940002884; 8200001 with `--unbalanced --strained --caps --orders` | A silent device's range is too wide. |
+| 6400002375, 7940006199, 7940002423 | A polling client is late or left out. |
+| 7940005155, 7940001003, 7940003069; 9170049 with `--unbalanced --strained` | The calm last session fails. |
+| 7900002862, 7920000724, 6100004126 | A device falls back under a cap, with no fault that explains it. |
+| 8100308 with `--curves --caps --meters` | A bus drops its setpoints for no newer session, beside second copies of its host. |
 | 6100006979, and 8200000553 with some timings | A committed session is reported as `failed` **(wrong answer)**. A host loses its disk and boots with a clock that is a minute behind, while the other host's buses are switched out. |
 | 5243 with `--strained` | An unproved commit costs 30% over the fallbacks **(wrong answer)**. |
 | 1300600126 with `--orders --untimed --caps --device-request-ms 20` | A silent `untimed` device is entered at another bus, and stays where it was. Its former neighbours stop waiting for it, which breaks promise 2. Hand it back before you move it. |

@@ -55,3 +55,34 @@ In models 123 and 124 one register holds both the setpoint and the cap, and its 
 | with no timer while an order stands | yes | yes | broken if it falls silent, the order is lifted, and its host loses its disk |
 
 The last needs every later host to know that a silent device may have no timer. Only the case outlasts all disks, and that is the `control` `untimed`. None of these was built.
+
+Each row gives up one thing that we may not, so this is now an assumption of the contract. So is an inverter that is [replaced while it is silent](winning-back.md#not-mended).
+
+## Shedding behind a weak line
+
+Each step of shedding moved the voltage by 12 times the inverter's reach for each unit of excess. So it swung from a reach of 0.17 pu on.
+
+| | verdict |
+| --- | --- |
+| Halve the gain whenever the excess changes its sign | Noise would leave it slow for the next real excess. Not built |
+| Go no further than between the last two readings | It forgets the slope, so each small fall of the voltage would overshoot again. Not built |
+| **Measure the slope, and give power back only as far as that allows** | Shedding is as quick as before. In the unit test's linear model, the excess stays under 0.001 pu up to a reach of 0.6 pu |
+
+## Time that a history lacks
+
+An old disk and a host that was down leave the same gap, and in both the energy curtailed is unknown. So a start marks any gap of a quarter of an hour, whatever its cause.
+Marking shorter ones would make nearly every question to a large fleet exit with 1. Asking the neighbours whether the disk is old would miss a full disk, and a host with standbys.
+
+## Marks for ranges that a restart has widened
+
+A restarted bus tells its ranges anew, and its former vote stands. Its neighbour counted only a shrinking as a withdrawal, so it could be marked and credited for ranges that the commit did not list.
+It now counts a growth too, unless the tree is deep. No seed showed this, and the test is of the ledger alone. What it costs in time was not measured.
+
+## What one fault can still do
+
+| | why it stays |
+| --- | --- |
+| An inverter that was never read keeps its own power factor or curve | Room for that [doubles the marks](too-wide.md#an-inverter-that-has-never-been-read), and left one line over its rating for a period. `verify` would have to allow the wider range too |
+| A commit beside a silent device costs up to 2.8% more than its room needs | The swing is credited at the commit's own setpoints, and other setpoints have another |
+| An old disk that has missed no commit brings a client's old rating back | Only a copy at the neighbours would show it. The device then misses its setpoint, which voids the proof |
+| Hand-written addresses without serial numbers are swapped | [As before](winning-back.md#not-mended) |
