@@ -3,8 +3,11 @@
 //! A response does not show a limit that is slack. So from cold, each round trip finds some more limits that bind, and
 //! swings the prices. With wide corners, every limit that is near shows some curvature from the start, and the iterate follows
 //! the optimum as they narrow. An interior-point method does the same with its barrier.
+//!
+//! A deep unbalanced tree solves a guess before its first forecast, and its limits stay soft until that comes. Hard ones
+//! would bind in the guess, and then hold the real flows to it until each had been released by a round trip.
 
-use feederwide_model::{DeviceRange, Forecast, Site};
+use feederwide_model::{DeviceRange, Forecast, PhaseLoad, PlanningRows, Site};
 use serde::{Deserialize, Serialize};
 
 /// The limits begin as wide as this much [oscillation](crate::damping) would make them.
@@ -20,13 +23,17 @@ const UNTIL_FORMED_S: f64 = 1e4;
 
 const GUESSED_PRICE: f64 = 50.0;
 
-/// What a tree can solve before its first forecast: no load, idle devices, and a guess at the prices. Any positive
-/// prices give the lines their curvature, and a balanced solver scales the iterate to the real ones.
-pub fn empty_forecast(site: &Site) -> Forecast {
+/// What a tree can solve before its first forecast: its planning `rows`, or else no load and idle devices, and a guess at
+/// the prices. Any positive prices give the lines their curvature, and a balanced solver scales the iterate to the real ones.
+pub fn guess(site: &Site, rows: Option<&PlanningRows>) -> Forecast {
+    const IDLE: DeviceRange = DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 0.0 };
+    let PlanningRows { loads, ranges } = rows.cloned().unwrap_or_default();
     Forecast {
         energy_price: GUESSED_PRICE,
         loss_price: GUESSED_PRICE,
-        ranges: vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 0.0 }; site.devices.len()],
+        load: PhaseLoad::total(&loads),
+        phase_loads: loads,
+        ranges: site.devices.iter().map(|device| *ranges.get(&device.id).unwrap_or(&IDLE)).collect(),
         ..Forecast::default()
     }
 }

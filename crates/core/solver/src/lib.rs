@@ -37,7 +37,7 @@ mod toll;
 mod unbalanced;
 mod window;
 
-pub use cold_start::empty_forecast;
+pub use cold_start::guess;
 pub use drift::Snapshot;
 pub use formulation::{Estimate, Message};
 pub use method::{Method, UnknownMethod};

@@ -2,7 +2,7 @@
 
 use feederwide_grid::{Case, Tree};
 use feederwide_model::{Approach, Forecast, Instant, Session, Site};
-use feederwide_solver::{Message, Method, Solver, empty_forecast};
+use feederwide_solver::{Message, Method, Solver, guess};
 use std::time::Duration;
 
 /// About what an iterate takes on a `field` link.
@@ -63,16 +63,16 @@ impl<'a> Lockstep<'a> {
         &self.case.network().trees()[0]
     }
 
-    /// A deep unbalanced tree solves its empty network while it forms.
-    pub fn form(&mut self) {
+    /// A deep unbalanced tree solves its planning rows, or else its empty network, for so many `hops`.
+    pub fn form(&mut self, hops: usize) {
         if !self.is_deep || self.buses[0].site.wiring.is_none() {
             return;
         }
-        for Bus { site, solver, .. } in &mut self.buses {
-            solver.set_diameter(Some(0));
-            solver.set_forecast(&empty_forecast(site), self.now);
+        let rows = self.case.planning_rows();
+        for (at, Bus { site, solver, .. }) in self.buses.iter_mut().enumerate() {
+            solver.set_forecast(&guess(site, rows.get(&at)), self.now);
         }
-        (0..self.tree().diameter).for_each(|_| self.hop());
+        (0..hops).for_each(|_| self.hop());
     }
 
     pub fn begin(&mut self, session: Session) {

@@ -29,6 +29,9 @@ struct Options {
     /// The hops from one wave to the next
     #[arg(long, default_value_t = 20)]
     every: usize,
+    /// The hops for which a deep unbalanced tree solves its guess, before its first forecast
+    #[arg(long, default_value_t = 450)]
+    guess: usize,
     /// Begin each session from its own solution, to see what the proof makes of an iterate at rest
     #[arg(long)]
     at_rest: bool,
@@ -52,7 +55,7 @@ fn main() -> anyhow::Result<()> {
             tree.begin(Session(session.0 - u32::from(!options.at_rest)));
             tree.settle();
         } else {
-            tree.form();
+            tree.form(options.guess);
         }
         tree.begin(session);
         let (hops, trace) = count(&mut tree, session, &options);
@@ -67,27 +70,32 @@ fn main() -> anyhow::Result<()> {
 /// The hop of the first wave that is proved, and a line for each wave.
 fn count(tree: &mut Lockstep, session: Session, options: &Options) -> (Option<usize>, String) {
     let (rings, mut waves, mut trace) = (wave::rings(tree), VecDeque::new(), String::new());
-    let radius = rings.len() - 1;
+    let (radius, mut standing) = (rings.len() - 1, vec![None; tree.buses.len()]);
     for hop in 1..=options.most + radius {
         tree.hop();
         if hop.is_multiple_of(options.every) && hop <= options.most {
             waves.push_back(Wave::new(hop, tree));
         }
         for wave in &mut waves {
-            for &(bus, inward) in &rings[radius + wave.start - hop] {
-                wave.vote(tree, bus, inward, HOP * hop as u32);
+            for &voter in &rings[radius + wave.start - hop] {
+                wave.vote(tree, voter, HOP * hop as u32, &mut standing);
             }
         }
-        let Some(mut wave) = waves.pop_front_if(|wave| wave.start + radius == hop) else { continue };
+        let Some(wave) = waves.pop_front_if(|wave| wave.start + radius == hop) else { continue };
         let truth = tree.case.problem(tree.tree(), session).assess(&wave.setpoints);
-        let verdict = truth.is_feasible().then(|| wave.verdict(tree));
         let (start, cost, excess) = (wave.start, truth.cost, truth.worst_excess);
-        trace +=
-            &format!("\n{start:5}: costs {cost:.3}, {excess:.1} tolerances beyond a limit; {verdict:.4?}");
+        trace += &format!("\n{start:5}: costs {cost:.3}, {excess:.1} tolerances beyond a limit");
+        if let Some((bus, obstacle)) = wave.refusal {
+            let (id, depth) = (tree.buses[bus].site.bus, tree.case.network().depth(bus));
+            trace += &format!("; {obstacle:?} at bus {id}, {depth} deep");
+        }
+        if let Some(verdict) = wave.verdict {
+            trace += &format!("; a gap of {:.2}%", 100.0 * verdict.gap_share);
+        }
         if let Some(miss) = tree.buses[tree.tree().centre].solver.miss() {
             trace += &format!("; the nearest miss so far is {miss:.0} tolerances");
         }
-        if matches!(verdict, Some(Ok(proved)) if proved.proves_cost()) {
+        if wave.verdict.is_some_and(|verdict| verdict.proves_cost()) {
             return (Some(start), trace);
         }
     }

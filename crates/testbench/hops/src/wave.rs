@@ -23,84 +23,68 @@ pub fn rings(tree: &Lockstep) -> Rings {
 pub struct Wave {
     /// The hop at which it leaves the farthest buses.
     pub start: usize,
+    /// Those that it has proposed. A bus that was refused stands by older ones.
     pub setpoints: Vec<Power>,
-    /// The votes that have no summary yet, in the order in which they were cast.
-    cast: Vec<Vote>,
-    summaries: Vec<Option<Result<Summary, Obstacle>>>,
-    verdict: Option<Result<Certificate, Obstacle>>,
-}
-
-struct Vote {
-    bus: usize,
-    inward: Option<Port>,
-    estimate: Estimate,
-    age: Duration,
+    /// The first bus that could not vote, and why.
+    pub refusal: Option<(usize, Obstacle)>,
+    /// What the centre has made of the votes, if it had them all.
+    pub verdict: Option<Certificate>,
 }
 
 impl Wave {
     pub fn new(start: usize, tree: &Lockstep) -> Self {
         let setpoints = vec![Power::default(); tree.tree().devices.len()];
-        Self { start, setpoints, cast: Vec::new(), summaries: vec![None; tree.buses.len()], verdict: None }
+        Self { start, setpoints, refusal: None, verdict: None }
     }
 
-    /// Only a balanced vote depends on the summaries behind it. The others' are costly, and are put off.
-    pub fn vote(&mut self, tree: &Lockstep, bus: usize, inward: Option<Port>, age: Duration) {
-        let (Bus { site, solver, .. }, network) = (&tree.buses[bus], tree.case.network());
-        if site.wiring.is_none() {
-            self.summarise(tree);
-        }
-        let of_child =
-            |port: Port, v| self.summaries[network.links(bus)[port].0].as_ref()?.as_ref().ok()?.subtree_at(v);
+    /// As in the agreement, each bus's last sound vote stays among the `standing` ones.
+    pub fn vote(
+        &mut self,
+        tree: &Lockstep,
+        (bus, inward): (usize, Option<Port>),
+        age: Duration,
+        standing: &mut [Option<Summary>],
+    ) {
+        let (Bus { site, forecast, solver, .. }, network) = (&tree.buses[bus], tree.case.network());
+        let of = |port: Port| standing[network.links(bus)[port].0].as_ref();
+        let plain = || (solver.setpoints().to_vec(), solver.estimate());
+        let corrected = || match solver.corrected(site, |port, v| of(port)?.subtree_at(v)) {
+            Some((setpoints, estimate)) => Some((setpoints, Estimate::Balanced(estimate))),
+            None => solver
+                .corrected_on_phases(site, |port, at| unbalanced::subtree_at(of(port)?, at))
+                .map(|setpoints| (setpoints, solver.estimate())),
+        };
         let (setpoints, estimate) =
-            match solver.corrected(site, of_child).filter(|_| inward == site.parent_port()) {
-                Some((setpoints, estimate)) => (setpoints, Estimate::Balanced(estimate)),
-                None => (solver.setpoints().to_vec(), solver.estimate()),
-            };
+            (inward == site.parent_port()).then(corrected).flatten().unwrap_or_else(plain);
         self.setpoints[network.devices_at(bus)].copy_from_slice(&setpoints);
-        self.cast.push(Vote { bus, inward, estimate, age });
-    }
 
-    /// What the centre makes of it, once every bus has voted.
-    pub fn verdict(&mut self, tree: &Lockstep) -> Result<Certificate, Obstacle> {
-        self.summarise(tree);
-        self.verdict.expect("the centre has voted")
-    }
-
-    fn summarise(&mut self, tree: &Lockstep) {
-        for Vote { bus, inward, estimate, age } in self.cast.drain(..) {
-            let (Bus { site, forecast, solver, .. }, network) = (&tree.buses[bus], tree.case.network());
-            let outer = network.links(bus).iter().enumerate().filter(|(port, _)| Some(*port) != inward);
-            let heard: Result<Vec<_>, _> = outer
-                .map(|(port, &(far, _))| Ok((port, self.summaries[far].take().expect("it has voted")?)))
-                .collect();
-            let (setpoints, spread) = (&self.setpoints[network.devices_at(bus)], solver.spread());
-            let (ranges, tactics) = (
-                &[][..],
-                Tactics {
-                    is_thorough: age >= LATE,
-                    stiffens_legs: solver.approach().looks_ahead,
-                    ..Tactics::USUAL
-                },
-            );
-            macro_rules! with {
-                ($function:ident $(, $port:ident)?) => {
-                    heard.and_then(|heard| match &estimate {
-                        &Estimate::Balanced(estimate) => {
-                            let own = Frozen { site, forecast, setpoints, ranges, spread, estimate, tactics };
-                            balanced::$function(&own, &heard $(, $port)?)
-                        }
-                        Estimate::Unbalanced(estimate) => {
-                            let estimate = &**estimate;
-                            let own = Frozen { site, forecast, setpoints, ranges, spread, estimate, tactics };
-                            unbalanced::$function(&own, &heard $(, $port)?)
-                        }
-                    })
-                };
-            }
-            match inward {
-                Some(port) => self.summaries[bus] = Some(with!(summarise, port)),
-                None => self.verdict = Some(with!(bound_cost)),
-            }
+        let outer = (0..site.neighbours.len()).filter(|port| Some(*port) != inward);
+        let Some(heard) = outer.map(|port| Some((port, of(port)?.clone()))).collect::<Option<Vec<_>>>()
+        else {
+            return;
+        };
+        let (setpoints, ranges, spread) = (&setpoints[..], &[][..], solver.spread());
+        let is_deep = solver.approach().looks_ahead;
+        let tactics = Tactics { is_thorough: age >= LATE, stiffens_legs: is_deep, ..Tactics::USUAL };
+        macro_rules! with {
+            ($function:ident $(, $port:ident)?) => {
+                match &estimate {
+                    &Estimate::Balanced(estimate) => {
+                        let own = Frozen { site, forecast, setpoints, ranges, spread, estimate, tactics };
+                        balanced::$function(&own, &heard $(, $port)?)
+                    }
+                    Estimate::Unbalanced(estimate) => {
+                        let estimate = &**estimate;
+                        let own = Frozen { site, forecast, setpoints, ranges, spread, estimate, tactics };
+                        unbalanced::$function(&own, &heard $(, $port)?)
+                    }
+                }
+            };
         }
+        let outcome = match inward {
+            Some(port) => with!(summarise, port).map(|summary| standing[bus] = Some(summary)),
+            None => with!(bound_cost).map(|certificate| self.verdict = Some(certificate)),
+        };
+        self.refusal = self.refusal.or(outcome.err().map(|obstacle| (bus, obstacle)));
     }
 }

@@ -173,8 +173,8 @@ impl Scenarios {
             };
             let mut solver = predecessor.filter(|_| has_predecessors).unwrap_or(solver).clone();
             solver.set_approach(Approach::ONE_WAY);
-            // A scenario takes the place of the soft start, and must come to rest however long it waits.
-            solver.set_diameter(Some(0));
+            // A balanced scenario takes the place of the soft start.
+            solver.set_diameter(site.wiring.is_none().then_some(0));
             solver.set_forecast(&forecast, slowed(now));
             Some(Prepared { solver, energy_price: forecast.energy_price, effort, needs_step: true })
         };
@@ -301,7 +301,9 @@ impl Scenarios {
             if let Some(prepared) =
                 prepared.as_mut().filter(|own| own.step_wanted().is_some_and(|at| at <= now))
             {
-                prepared.solver.step(site, slowed(now));
+                // The hops of an unbalanced tree's one scenario are as short as a session's.
+                let time_scale = if site.wiring.is_some() { CLOCK_DIVISOR as u32 } else { 1 };
+                prepared.solver.step_at_time_scale(site, time_scale, slowed(now));
                 (prepared.needs_step, *stepped) = (false, true);
             }
         }

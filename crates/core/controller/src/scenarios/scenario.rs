@@ -1,8 +1,8 @@
 //! Which forecasts are solved ahead of time.
 
 use crate::forecast::validate;
-use feederwide_model::{DeviceKind, DeviceRange, Forecast, PhaseLoad, PlanningRows, Session, Site};
-use feederwide_solver::empty_forecast;
+use feederwide_model::{DeviceKind, DeviceRange, Forecast, PlanningRows, Session, Site};
+use feederwide_solver::guess;
 
 /// A forecast that the next one might resemble: the *base*, with one thing changed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,13 +53,9 @@ pub(super) fn usual_price(usual: f64, price: f64) -> f64 {
 
 /// The base before the first forecast. A bus whose `planning` rows do not fit its site counts as idle.
 pub(super) fn first_base(site: &Site, planning: Option<&PlanningRows>) -> Forecast {
-    let empty = empty_forecast(site);
-    let Some(PlanningRows { loads, ranges }) = planning else { return empty };
-    let ranges =
-        site.devices.iter().zip(&empty.ranges).map(|(own, idle)| *ranges.get(&own.id).unwrap_or(idle));
-    let (load, phase_loads, ranges) = (PhaseLoad::total(loads), loads.clone(), ranges.collect());
-    let planned = Forecast { session: Session(1), load, phase_loads, ranges, ..empty.clone() };
-    if validate(site, &planned).is_ok() { Forecast { session: empty.session, ..planned } } else { empty }
+    let planned = guess(site, planning);
+    let fits = validate(site, &Forecast { session: Session(1), ..planned.clone() }).is_ok();
+    if fits { planned } else { guess(site, None) }
 }
 
 impl Scenario {

@@ -35,6 +35,15 @@ impl Part {
         Phasors::from_fn(phases, |phase, _| self.of(vector, phase))
     }
 
+    /// The vector that has these `phasors` as this part, and nothing else.
+    pub fn vector<const D: usize>(self, phasors: &Phasors) -> Vector<D> {
+        let mut vector = Vector::<D>::zeros();
+        for (phase, phasor) in phasors.iter().enumerate() {
+            vector.fixed_rows_mut::<2>(self.index(phase)).copy_from_slice(&[phasor.re, phasor.im]);
+        }
+        vector
+    }
+
     /// The greatest magnitude among the phases.
     pub fn greatest<const D: usize>(self, vector: &Vector<D>) -> f64 {
         (0..D / PER_PHASE).map(|phase| self.of(vector, phase).norm_sqr()).fold(0.0, f64::max).sqrt()

@@ -143,6 +143,48 @@ fn a_bus_s_first_message_holds_the_cost_of_the_setpoints_that_it_has_just_found(
     assert!([1, 5].map(tolerance).iter().all(|one| (one - 0.24).abs() < 0.01), "{}", tolerance(1));
 }
 
+/// The row after it has solved this load as its guess, for longer than any soft start.
+fn guessed(load_mw: f64) -> Row<BUSES> {
+    let mut row = row(load_mw, true);
+    for (bus, solver) in row.solvers.iter_mut().enumerate() {
+        let load_mw = if bus == LAST { load_mw } else { 0.0 };
+        solver.set_diameter(Some(60));
+        solver.set_forecast(&Forecast { session: Session(0), ..forecast(load_mw) }, row.now);
+    }
+    row.run(120)
+}
+
+#[test]
+fn a_guess_keeps_its_limits_but_they_stay_soft_until_the_first_forecast() {
+    let multiplier =
+        |row: &Row<BUSES>| row.solvers[1].estimate().unbalanced().unwrap().current_multipliers[0];
+    assert!((0.97..1.0).contains(&loading(&guessed(4.0))), "{}", loading(&guessed(4.0)));
+    let mut row = guessed(2.76);
+    assert!(multiplier(&row) > 0.01, "{}", multiplier(&row));
+    for (bus, solver) in row.solvers.iter_mut().enumerate() {
+        solver.set_forecast(&forecast(if bus == LAST { 2.76 } else { 0.0 }), row.now);
+    }
+    assert!(multiplier(&row.run(15)) < 1e-6);
+}
+
+#[test]
+fn a_guess_that_has_no_solution_comes_to_rest_and_is_not_given_up() {
+    let row = guessed(7.1);
+    assert!(loading(&row) > 1.05, "{}", loading(&row));
+    assert!(row.solvers.iter().all(|solver| solver.next_step().is_none() && !solver.is_infeasible()));
+}
+
+#[test]
+fn a_bus_makes_room_on_its_line_for_what_its_child_has_voted() {
+    let row = row(4.0, true).run(60);
+    let expected = row.solvers[1].estimate().unbalanced().unwrap().outflows[0].clone();
+    let gain_mw = |more| {
+        let vote = |_, _: &_| Some(expected.add_scalar(Complex::from(more)));
+        row.solvers[1].corrected_on_phases(&row.sites[1], vote).unwrap()[0].p - row.output_mw(1)
+    };
+    assert!(gain_mw(0.0).abs() < 1e-3 && (gain_mw(0.1) - 0.1).abs() < 0.01, "{:?}", [0.0, 0.1].map(gain_mw));
+}
+
 #[test]
 fn a_message_is_read_only_if_it_is_whole() {
     let row = row(2.65, true).run(5);

@@ -12,7 +12,7 @@ use std::path::Path;
 
 pub(super) const PLANNING: &str = "planning.csv";
 
-/// Rows that take a voltage so far beyond its limit, with no control, are not believed.
+/// Rows that take a voltage so far below its limit, with no control, are not believed. One that is too high can be curtailed.
 const MOST_EXCESS_PU: f64 = 0.1;
 
 impl Case {
@@ -28,7 +28,7 @@ impl Case {
         let can_use = |tree: &&Tree| {
             let problem = Problem::new(&self.network, tree, planning);
             let found = problem.is_unbalanced().then(|| problem.assess(&problem.preferred_setpoints()));
-            found.is_some_and(|own| own.voltage_low.amount.max(own.voltage_high.amount) < MOST_EXCESS_PU)
+            found.is_some_and(|own| own.voltage_low.amount < MOST_EXCESS_PU)
         };
         let rows_of = |bus: usize| {
             let ranges = planning.ranges[self.network.devices_at(bus)].iter().copied();

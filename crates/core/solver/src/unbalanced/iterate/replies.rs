@@ -2,6 +2,7 @@
 
 use super::{Iterate, wiring};
 use crate::damping::ORDINARY_PREMIUM;
+use crate::device::DeviceProblem;
 use crate::line_end::Reply;
 use crate::response::{Response, Vector};
 use crate::scale::{Outlay, Side};
@@ -21,13 +22,13 @@ const SWING: f64 = 0.2;
 const LEAST_HINGE_LOSS: f64 = 0.5;
 
 /// A child's demand on this bus's phases, and the choice of phases that it is tied to.
-struct Child<const D: usize> {
-    demand: Response<D>,
-    selection: Ratio<D>,
+pub(super) struct Child<const D: usize> {
+    pub demand: Response<D>,
+    pub selection: Ratio<D>,
 }
 
 /// The responses about the solution of a subproblem.
-struct Solved<const D: usize> {
+pub(super) struct Solved<const D: usize> {
     /// What arrives over the branch, with `current_limits`.
     supply: Hinged<D>,
     /// Of the bus and all below it.
@@ -41,19 +42,11 @@ impl<const D: usize> Iterate<D> {
         let Task { site, forecast, .. } = task;
         let (wiring, children) = (wiring(site), self.children(site));
         let mut feed = wiring.branch.as_ref().map(|branch| self.feed(branch, forecast));
-        let no_load = Point::flat(&wiring.no_load, 0).supply;
-        let mut problem = Subproblem {
-            no_load,
-            legs,
-            devices: &self.damping.devices(site, forecast, self.scales.prices),
-            prices: Prices { energy: forecast.energy_price, typical: self.typical_price() },
-            penalties,
-            above: Response::constant(no_load),
-            below: children.iter().fold(shunt_demand(wiring, forecast), |sum, child| sum + child.demand),
-            price_precision: 0.01 * self.scales.prices.resolution,
-            impedance: self.scales.impedance,
-        };
-        let solved = self.solve(&mut problem, feed.as_mut());
+        let devices = self.damping.devices(site, forecast, self.scales.prices);
+        let mut problem = self.subproblem(task, legs, &devices, penalties, &children);
+        let mut point = std::mem::replace(&mut self.point, Point::flat(&wiring.no_load, 0));
+        let solved = self.solve(&mut problem, feed.as_mut(), &mut point);
+        self.point = point;
         self.outlay = Outlay {
             loss_mw: wiring.branch.as_ref().map_or(0.0, |branch| loss_mw(branch, &self.point.demand)),
             margin_price: penalties.margin_price(&self.point.supply, &self.point.demand),
@@ -68,18 +61,48 @@ impl<const D: usize> Iterate<D> {
         self.reply_to_children(task, &children, solved, penalties);
     }
 
+    /// Without the parent's supply.
+    pub(super) fn subproblem<'a>(
+        &self,
+        Task { site, forecast, .. }: Task,
+        legs: &'a Legs,
+        devices: &'a [DeviceProblem],
+        penalties: &'a Penalties,
+        children: &[Child<D>],
+    ) -> Subproblem<'a, D> {
+        let no_load = Point::flat(&wiring(site).no_load, 0).supply;
+        Subproblem {
+            no_load,
+            legs,
+            devices,
+            prices: Prices { energy: forecast.energy_price, typical: self.typical_price() },
+            penalties,
+            above: Response::constant(no_load),
+            below: children
+                .iter()
+                .fold(shunt_demand(wiring(site), forecast), |sum, child| sum + child.demand),
+            price_precision: 0.01 * self.scales.prices.resolution,
+            impedance: self.scales.impedance,
+        }
+    }
+
     /// The subproblem holds the parent's hinges by their tangents. Where its solution is far from those, they are taken
     /// again and it is solved once more.
-    fn solve(&mut self, problem: &mut Subproblem<D>, mut feed: Option<&mut Feed<D>>) -> Solved<D> {
+    pub(super) fn solve(
+        &self,
+        problem: &mut Subproblem<D>,
+        mut feed: Option<&mut Feed<D>>,
+        point: &mut Point<D>,
+    ) -> Solved<D> {
         const MOST_ROUNDS: u32 = 4;
         let mut round = 1;
         loop {
             let mut supply = feed.as_deref().map_or(problem.above.into(), Feed::supply);
             problem.above = supply.linear;
-            problem.solve(&mut self.point);
-            let demand =
-                problem.demand_about(&self.point, self.damping.spread(&self.premiums(), self.scales.prices));
-            let current_limits = problem.penalties.current_tangent(&self.point.demand);
+            problem.solve(point);
+            let spread = self.damping.spread(&self.premiums_at(&point.supply), self.scales.prices);
+            let demand = problem.demand_about(point, spread);
+            let current_limits = problem.penalties.current_tangent(&point.demand);
             supply.linear = supply.linear + current_limits;
             if let Some(feed) = feed.as_mut().filter(|_| !supply.corners.is_empty() && round < MOST_ROUNDS)
                 && let Some(parent) =
@@ -92,7 +115,7 @@ impl<const D: usize> Iterate<D> {
         }
     }
 
-    fn children(&self, site: &Site) -> Vec<Child<D>> {
+    pub(super) fn children(&self, site: &Site) -> Vec<Child<D>> {
         let ends = self.ends[site.child_ports()].iter().zip(&wiring(site).children);
         ends.map(|(end, tie)| {
             let selection = Ratio::selecting(&tie.phases, &wiring(site).phases);
@@ -101,7 +124,7 @@ impl<const D: usize> Iterate<D> {
         .collect()
     }
 
-    fn feed(&self, branch: &Branch, forecast: &Forecast) -> Feed<D> {
+    pub(super) fn feed(&self, branch: &Branch, forecast: &Forecast) -> Feed<D> {
         let idle = || Response::constant(Point::flat(&branch.parent_no_load, 0).supply).into();
         let parent = self.ends[0].received.as_ref().map_or_else(idle, Message::hinged);
         // Beyond ordinary premiums the damping holds the devices, and a steeper slope would only make the prices swing.
