@@ -1,10 +1,10 @@
 //! The limits and the marks hold wherever regulators and capacitors stand in their ranges.
 
-use crate::frozen_tree::FrozenTree;
+use crate::frozen_tree::{FrozenTree, SESSION, case_of};
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
 use feederwide_certificate::Tactics;
-use feederwide_model::{DeviceId, Limit, Position, PositionRange, Stepper, StepperKind, TapSide};
+use feederwide_model::{BusId, DeviceId, Limit, Position, PositionRange, Stepper, StepperKind, TapSide};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -122,4 +122,39 @@ fn nor_does_one_at_a_flat_bus() {
         Some(proved.count())
     });
     assert!(counts.sum::<usize>() >= 200);
+}
+
+/// A load of constant impedance draws more at a higher tap, and the turns raise that current once more on its way to the parent.
+#[test]
+fn the_line_before_a_regulator_is_marked_for_the_current_at_its_highest_tap() {
+    let buses = "0,,1,,,,1,1,0\n1,0,1,0.01,0.01,0.101,0.8,1.2,\n2,1,1,0.01,0.01,,0.8,1.2,\n";
+    let regulator = Stepper {
+        id: DeviceId(900),
+        kind: StepperKind::Regulator,
+        connection: "1".parse().unwrap(),
+        step: 0.00625,
+        lowest: 0,
+        highest: 8,
+        position: 0,
+        wear: 1.0,
+        travel_s: None,
+    };
+    let mut case = case_of(buses, "", "1,2,,1,100,0,,\n").with_each_bus(|spec| {
+        spec.phases.iter_mut().filter(|_| spec.bus == BusId(2)).for_each(|own| own.steppers.push(regulator))
+    });
+    case.conditions_mut(SESSION).phase_loads.values_mut().flatten().for_each(|load| load.p_exponent = 2.0);
+    let mut tree = FrozenTree::settled(case);
+    tree.sites[2].wiring.as_mut().unwrap().position_ranges.push(PositionRange { stepper: 0, ends: [0, 8] });
+    tree.silence(&Silent::random(&mut ChaCha8Rng::seed_from_u64(0), tree.case.network(), &[], 0.0, 0.0));
+    tree.spreads.iter_mut().for_each(|spread| spread.marks_afterwards = true);
+    let highest = BTreeMap::from([(regulator.id, 8)]);
+    let [passed] = tree.problem().with_positions(&highest).violations(&[])[..] else {
+        panic!("one limit is passed")
+    };
+    for marks in (0..3).flat_map(|centre| tree.marks(centre)) {
+        assert!(
+            marks.get(&(BusId(1), Limit::Current)).copied() >= Some(passed.tolerances()),
+            "{passed:?}: {marks:?}"
+        );
+    }
 }
