@@ -93,7 +93,7 @@ pub enum Operate {
     /// Serve a live web page of a running fleet.
     Watch(watch::Args),
     /// Open and close switches, or add and remove devices and buses, in a case and in its bundles.
-    Change(change::Args),
+    Change(Box<change::Args>),
     /// Install the bundles that have changed on their hosts, and reload those.
     Deliver(deliver::Args),
     /// Have a host hand its buses to its standbys, so that it can be stopped for maintenance.

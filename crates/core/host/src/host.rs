@@ -247,7 +247,7 @@ impl<T: Tap> Host<T> {
     }
 
     /// Takes a device's answer to a request. One for a supervisor that has stopped since is dropped.
-    pub fn on_answer(&mut self, asker: Asker, answer: Answer) {
+    pub fn on_answer(&mut self, asker: Asker, mut answer: Answer) {
         if asker.epoch == Asker::OF_FIRST_CAPPING {
             return self.hear_left_device(asker, &answer);
         }
@@ -263,6 +263,9 @@ impl<T: Tap> Host<T> {
         };
         if self.buses[place].supervising.as_ref().is_some_and(|own| own.epoch == asker.epoch) {
             let Bus { running, config, .. } = &mut self.buses[place];
+            if config.site.devices.get(asker.position).is_some_and(|device| device.is_sensor_off) {
+                answer.iter_mut().for_each(|reading| reading.terminals = None);
+            }
             if let (Ok(reading), Some(running)) = (&answer, running)
                 && let Some(mut terminals) = reading.terminals
             {

@@ -34,6 +34,9 @@ pub struct Site {
     /// another site, so hosts that disagree about a serial number, an address or a timer commit nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registered_at: Option<u64>,
+    /// Whether its sessions use the records as they are, whatever is measured.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_uncorrected: bool,
     /// Whether its [fingerprint](crate::Fingerprint::of_hosted) leaves out its shard, as that of bundle 2 did.
     #[serde(skip)]
     pub omits_shard: bool,
@@ -54,6 +57,7 @@ impl Site {
             wiring,
             jumps,
             registered_at,
+            is_uncorrected: false,
             omits_shard: false,
         }
     }
@@ -181,6 +185,9 @@ pub struct Device {
     /// What it does between sessions.
     #[serde(default, skip_serializing_if = "ControlMode::is_fixed")]
     pub control: ControlMode,
+    /// Whether all that it measures is ignored, since an operator knows its sensor to be wrong.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_sensor_off: bool,
 }
 
 impl Device {
@@ -205,6 +212,7 @@ impl Device {
             fallback_mw: None,
             fallback_import_mw: None,
             control: ControlMode::Fixed,
+            is_sensor_off: false,
         }
     }
 

@@ -312,6 +312,10 @@ impl DeviceVisits {
 
     pub fn recall(&mut self, mut record: DeviceRecord, now: Instant) {
         record.is_untimed &= !self.device.has_timer();
+        if self.device.is_sensor_off {
+            record.learnt = crate::ability::Learnt { service: record.learnt.service, ..Default::default() };
+            record.conduct = Default::default();
+        }
         (self.ability, self.recalled_age) =
             (Ability::recalled(record.learnt, now), Duration::from_secs(record.cap_age_s.into()));
         self.lapse.faults = record.timer_faults;

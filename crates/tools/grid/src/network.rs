@@ -26,6 +26,8 @@ pub struct BusSpec {
     pub phases: Option<PhaseSpec>,
     /// In a case from OpenDSS, how heavy loads narrow its limits.
     pub jumps: Option<Box<Jumps>>,
+    /// Whether measurements correct neither its model, nor that of any bus beyond it.
+    pub ends_corrections: bool,
 }
 
 impl BusSpec {
@@ -40,6 +42,7 @@ impl BusSpec {
             devices: Vec::new(),
             phases: None,
             jumps: None,
+            ends_corrections: false,
         }
     }
 }
@@ -160,6 +163,8 @@ impl Network {
             wiring: wiring.map(Box::new),
             jumps: spec.jumps.clone(),
             registered_at: None,
+            is_uncorrected: spec.ends_corrections
+                || parent.is_some_and(|parent| self.sites[parent].is_uncorrected),
             omits_shard: false,
         });
         Ok(())
@@ -298,6 +303,8 @@ impl Network {
             devices: site.devices.clone(),
             phases: phases.clone(),
             jumps: site.jumps.clone(),
+            ends_corrections: site.is_uncorrected
+                && self.parent(bus).is_none_or(|parent| !self.sites[parent].is_uncorrected),
         }
     }
 }

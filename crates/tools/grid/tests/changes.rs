@@ -314,3 +314,31 @@ fn a_found_phase_and_tap_change_only_the_ratio() {
         assert!(refusal.contains(words), "{refusal}");
     }
 }
+
+#[test]
+fn corrections_are_turned_off_from_a_bus_on_and_stay_so_in_a_copy() {
+    let (folder, device) = (two_feeders(), DeviceId(7));
+    let turning = |is_on| Change {
+        sensors: vec![(device, is_on)],
+        corrections: vec![(BusId(0), is_on)],
+        ..Change::default()
+    };
+    let copy = tempfile::tempdir().unwrap();
+    make(&turning(false), &folder).overwrite(copy.path()).unwrap();
+    let case = Case::read(copy.path()).unwrap();
+    assert!(case.network().devices()[0].1.is_sensor_off);
+    for (bus, site) in case.sites().iter().enumerate() {
+        assert_eq!(
+            site.is_uncorrected,
+            case.network().trees()[case.network().tree_of(bus)].source == BusId(0)
+        );
+    }
+    for (bus, words) in [(2, "since they are for a bus that feeds it"), (99, "there is no bus 99")] {
+        let change = Change { corrections: vec![(BusId(bus), true)], ..Change::default() };
+        assert!(change.draft(folder.path()).err().unwrap().to_string().contains(words), "{words}");
+    }
+    let case = make(&turning(true), &folder);
+    assert!(
+        !case.network().devices()[0].1.is_sensor_off && !case.sites().iter().any(|site| site.is_uncorrected)
+    );
+}

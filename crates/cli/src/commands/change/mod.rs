@@ -55,6 +55,12 @@ pub struct Args {
     /// Accept a finding that a transformer gives this many times the recorded voltage, such as `3=1.025`.
     #[arg(long, value_name = "BUS=FACTOR", num_args = 1.., value_parser = of_bus::<f64>)]
     tap: Vec<(BusId, f64)>,
+    /// Ignore all that a device measures, as in `17=off`, or believe it again.
+    #[arg(long, value_name = "DEVICE=off|on", num_args = 1.., value_parser = on_or_off)]
+    sensor: Vec<(u64, bool)>,
+    /// Let measurements correct no bus from this one on, as in `0=off` for the tree of source 0, or let them again.
+    #[arg(long, value_name = "BUS=off|on", num_args = 1.., value_parser = on_or_off)]
+    corrections: Vec<(u64, bool)>,
     /// Open these switches.
     #[arg(long, value_name = "SWITCH", num_args = 1..)]
     open: Vec<u64>,
@@ -289,6 +295,8 @@ impl Args {
             rates_reactances: self.rate_reactances,
             phases: self.phase.clone(),
             taps: self.tap.clone(),
+            sensors: self.sensor.iter().map(|&(device, is_on)| (DeviceId(device), is_on)).collect(),
+            corrections: self.corrections.iter().map(|&(bus, is_on)| (BusId(bus), is_on)).collect(),
             open: self.open.clone(),
             close: self.close.clone(),
             remove_devices: self.remove_device.iter().copied().map(DeviceId).collect(),
@@ -297,6 +305,13 @@ impl Args {
             add_devices: self.add_device.clone(),
         };
         Ok((change, placed))
+    }
+}
+
+fn on_or_off(text: &str) -> Result<(u64, bool), &'static str> {
+    match text.split_once('=').map(|(number, state)| (number.trim().parse(), state.trim())) {
+        Some((Ok(number), state @ ("on" | "off"))) => Ok((number, state == "on")),
+        _ => Err("expected a number, `=` and `off` or `on`"),
     }
 }
 

@@ -40,6 +40,7 @@ impl Bytes {
             wiring,
             jumps,
             registered_at,
+            is_uncorrected,
             omits_shard: _,
         } = site;
         let line = line.map(|Line { r_pu, x_pu, i_max_pu }| (r_pu, x_pu, i_max_pu));
@@ -56,6 +57,7 @@ impl Bytes {
             self.add_each(jumps.as_slice(), |bytes, jumps| bytes.add_jumps(jumps));
         }
         self.add_some(*registered_at);
+        self.add_some(is_uncorrected.then_some("uncorrected"));
     }
 
     fn add_device(&mut self, device: &Device) {
@@ -72,6 +74,7 @@ impl Bytes {
             fallback_mw,
             fallback_import_mw,
             control,
+            is_sensor_off,
             // Only a device publishes that, and no bundle has it.
             cone: _,
         } = *device;
@@ -83,6 +86,7 @@ impl Bytes {
             self.add(control);
         }
         self.add_some(fallback_import_mw);
+        self.add_some(is_sensor_off.then_some("sensor off"));
     }
 
     fn add_wiring(

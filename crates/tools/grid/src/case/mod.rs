@@ -49,8 +49,19 @@ const CONNECTION: &str = "connection";
 const PHASE_LOAD_COLUMNS: [&str; 5] = [CONNECTION, "capacitor_kvar", "tap_pu", "p_exponent", "q_exponent"];
 const DEVICES: Layout<8> =
     ("devices.csv", ["device", "bus", "kind", "s_max_kva", "q_per_p", "cost_p", "cost_pp", "cost_qq"]);
-const OPTIONAL_DEVICE_COLUMNS: [&str; 7] =
-    ["fallback_kw", "capacity_kwh", "soc", "control", "q_min_kvar", "q_max_kvar", "fallback_import_kw"];
+const OPTIONAL_DEVICE_COLUMNS: [&str; 8] = [
+    "fallback_kw",
+    "capacity_kwh",
+    "soc",
+    "control",
+    "q_min_kvar",
+    "q_max_kvar",
+    "fallback_import_kw",
+    SENSOR,
+];
+/// Optional columns that are `on` or `off`: in `devices.csv`, and in `buses.csv`.
+const SENSOR: &str = "sensor";
+const CORRECTIONS: &str = "corrections";
 const SESSIONS: Layout<3> = ("sessions.csv", ["session", "energy_price", "loss_price"]);
 const FORECAST: Layout<7> =
     ("forecast.csv", ["session", "bus", "device", "p_kw", "q_kvar", "p_min_kw", "p_max_kw"]);

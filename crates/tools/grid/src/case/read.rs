@@ -182,11 +182,20 @@ pub(super) fn read_network(folder: &Path) -> Result<(Network, Vec<(DeviceId, Cha
     Ok((network, charges))
 }
 
+fn is_off(cell: Cell) -> Result<bool, InputError> {
+    match cell.optional(Cell::text)? {
+        None | Some("on") => Ok(false),
+        Some("off") => Ok(true),
+        Some(_) => Err(cell.error("but must be on or off")),
+    }
+}
+
 fn read_buses(path: &Path) -> Result<Buses, InputError> {
-    let mut table = open(path, &BUSES.1, &PHASE_COLUMNS)?;
+    let mut table = open(path, &BUSES.1, &[&PHASE_COLUMNS[..], &[super::CORRECTIONS]].concat())?;
     let mut buses = Buses::new();
-    while let Some([bus, parent, r, x, i_max, v_min, v_max, phases, ratio, g, b, angles, tap_side]) =
-        table.next_row()?
+    while let Some(
+        [bus, parent, r, x, i_max, v_min, v_max, phases, ratio, g, b, angles, tap_side, corrections],
+    ) = table.next_row()?
     {
         let phases = if phases.is_empty() {
             expect_blank(&[ratio, g, b, angles, tap_side], "a bus without phases").map(|()| None)?
@@ -202,6 +211,7 @@ fn read_buses(path: &Path) -> Result<Buses, InputError> {
             devices: Vec::new(),
             phases,
             jumps: None,
+            ends_corrections: is_off(corrections)?,
         };
         if spec.v_min_pu > spec.v_max_pu {
             return Err(v_min.error(format_args!("which is above v_max_pu, {}", spec.v_max_pu)));
@@ -267,7 +277,7 @@ fn read_devices(
     buses: &mut Buses,
     referred: &BTreeMap<BusId, f64>,
 ) -> Result<Vec<(DeviceId, Charge)>, InputError> {
-    let mut table: Table<16> =
+    let mut table: Table<17> =
         open(path, &DEVICES.1, &[&OPTIONAL_DEVICE_COLUMNS[..], &[CONNECTION]].concat())?;
     let [least_kva, most_kva] =
         [Device::RATINGS_MVA.start(), Device::RATINGS_MVA.end()].map(|mva| mva * KW_PER_MW);
@@ -275,10 +285,11 @@ fn read_devices(
     while let Some([id, bus, kind, s_max, q_per_p, cost_p, cost_pp, cost_qq, optional @ ..]) =
         table.next_row()?
     {
-        let [fallback, capacity, soc, control, q_min, q_max, fallback_import, connection] = optional;
+        let [fallback, capacity, soc, control, q_min, q_max, fallback_import, sensor, connection] = optional;
         let is_connection = kind.text()? == "connection";
         let device = Device {
             cone: None,
+            is_sensor_off: is_off(sensor)?,
             id: DeviceId(id.integer()?),
             kind: match kind.text()? {
                 "solar" => DeviceKind::Solar,

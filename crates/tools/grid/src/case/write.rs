@@ -74,11 +74,13 @@ impl Case {
 
     fn write_files(&self, folder: &Path) -> io::Result<()> {
         let mut columns = self.columns(&BUSES.1, &PHASE_COLUMNS);
-        let count = columns.len();
+        let (count, has_uncorrected) = (columns.len(), self.sites().iter().any(|site| site.is_uncorrected));
+        columns.extend(has_uncorrected.then_some(super::CORRECTIONS));
         columns.extend((!self.rules.is_empty()).then_some(super::fairness::COLUMN));
         let buses = self.network.specs().into_iter().map(|spec| {
             let rule = self.rules.get(&spec.bus).map(ToString::to_string);
-            bus_row(spec).into_iter().take(count).chain(rule).collect()
+            let corrections = has_uncorrected.then(|| off_if(spec.ends_corrections));
+            bus_row(spec).into_iter().take(count).chain(corrections).chain(rule).collect()
         });
         write_file(folder, (BUSES.0, columns), buses)?;
         self.write_devices(folder)?;
@@ -145,6 +147,7 @@ impl Case {
             any(|one| one.q_min_mvar),
             any(|one| one.q_max_mvar),
             any(|one| one.fallback_import_mw),
+            self.network.devices().iter().any(|(_, one)| one.is_sensor_off),
         ];
         let needed = has_values.iter().rposition(|&has_value| has_value).map_or(0, |last| last + 1);
         let columns = [&DEVICES.1[..], &OPTIONAL_DEVICE_COLUMNS[..needed]].concat();
@@ -163,6 +166,7 @@ impl Case {
                 [device.q_min_mvar, device.q_max_mvar, device.fallback_import_mw]
                     .map(|limit| limit.map(kilo).unwrap_or_default()),
             );
+            row.push(off_if(device.is_sensor_off));
             row.truncate(columns.len());
             row.extend(site.wiring.as_ref().map(|wiring| wiring.connections[&device.id].to_string()));
             row
@@ -274,4 +278,8 @@ pub(super) fn optional(value: Option<f64>) -> String {
 
 fn kilo(megawatts: f64) -> String {
     number(megawatts * KW_PER_MW)
+}
+
+fn off_if(is_off: bool) -> String {
+    if is_off { "off".to_owned() } else { String::new() }
 }

@@ -39,6 +39,10 @@ pub struct Change {
     pub phases: Vec<(BusId, u8)>,
     /// Buses, each with a factor on the ratio of its branch.
     pub taps: Vec<(BusId, f64)>,
+    /// Devices, each with whether its sensor is to be believed.
+    pub sensors: Vec<(DeviceId, bool)>,
+    /// Buses, each with whether measurements are to correct the model from there on.
+    pub corrections: Vec<(BusId, bool)>,
     /// Switches to open.
     pub open: Vec<u64>,
     /// Switches to close.
@@ -99,6 +103,12 @@ impl Change {
             self.open.len() + self.close.len() + self.add_buses.len() + self.remove_buses.len() > 0;
         files.unrate_reactances();
         wiring::correct(&mut files.buses, &whole, &self.phases, &self.taps).map_err(refuse)?;
+        for &(device, is_on) in &self.sensors {
+            turn(&mut files.devices, ("device", device.0), super::SENSOR, is_on).map_err(refuse)?;
+        }
+        for &(bus, is_on) in &self.corrections {
+            turn(&mut files.buses, ("bus", bus.0), super::CORRECTIONS, is_on).map_err(refuse)?;
+        }
         if moves_shunts {
             room::remove(&mut files.buses, &files.switches).map_err(refuse)?;
         }
@@ -121,8 +131,23 @@ impl Change {
         if files.rate_reactances(&case, self.rates_reactances) {
             case = files.check(folder, false)?.0;
         }
+        let is_still_off =
+            |bus| case.network().bus_index(bus).is_some_and(|at| case.sites()[at].is_uncorrected);
+        if let Some((bus, _)) = self.corrections.iter().find(|&&(bus, is_on)| is_on && is_still_off(bus)) {
+            return Err(refuse(format!(
+                "corrections are off for bus {bus} since they are for a bus that feeds it"
+            ))
+            .into());
+        }
         Ok(Draft { case, files })
     }
+}
+
+/// Turns a `column` on or off in the row of a bus or a device.
+fn turn(sheet: &mut Sheet, (kind, id): (&str, u64), column: &str, is_on: bool) -> Result<(), String> {
+    let &row = sheet.rows_with(kind, id).first().ok_or(format!("there is no {kind} {id}"))?;
+    sheet.set(row, column, if is_on { "" } else { "off" });
+    Ok(())
 }
 
 impl Draft {
