@@ -286,11 +286,15 @@ layout! {
 
     struct corrections::Message { has_sensors, round, stage };
 
-    enum corrections::Stage { 0 Idle, 1 Model(phases), 2 Deviations(phases, unexplained) };
+    enum corrections::Stage { 0 Idle, 1 Model(phases), 2 Deviations(phases, metered) };
 
-    struct corrections::Modelled { re, im, doubt, of_loads };
+    struct corrections::Metered { current, voltages };
 
-    struct corrections::Deviation { steps, distance_pu };
+    struct corrections::Modelled { re, im, doubts };
+
+    struct corrections::Doubts { unmeasured, suspected, shaded };
+
+    struct corrections::Deviation { steps, distance_pu, is_of_device };
 }
 
 #[cfg(test)]

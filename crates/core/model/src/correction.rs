@@ -71,7 +71,7 @@ impl Correction {
 impl Site {
     /// Whether its branch has a ratio, a regulator, or more reactance for its resistance than any low-voltage line.
     pub fn may_be_transformer(&self) -> bool {
-        const X_PER_R: f64 = 2.5;
+        const X_PER_R: f64 = 2.0;
         let ratio =
             self.wiring.as_ref().and_then(|wiring| wiring.branch.as_ref()).map(|branch| &branch.ratio);
         let is_plain = |ratio: &nalgebra::DMatrix<f64>| {

@@ -23,6 +23,7 @@ impl Controller {
         if self.corrections.is_dormant() || self.voting.agreement.has_ring() {
             return None;
         }
+        self.voting.agreement.view().into_iter().for_each(|tree| self.corrections.note_tree(tree));
         let (session, time) = (self.iteration.session(), || self.tree_wide.clock().best_guess(now));
         if self.corrections.window_end(session, time, now).is_some_and(|end| end <= now) {
             self.corrections.begin_round(&self.site, conditions(&self.iteration, &self.voting)?, now);
@@ -33,7 +34,11 @@ impl Controller {
 
     /// Just before the bus takes up a forecast for `session`: the correction for that, if it is a new one.
     pub(super) fn freeze_correction(&mut self, session: SessionId, now: Instant) -> Correction {
-        let last = self.iteration.session();
+        let (last, trees) = (self.iteration.session(), self.voting.agreement.trees());
+        // A forecast can come before the news of the change that it is meant for.
+        if self.corrections.estimates.tree.is_some_and(|tree| !trees.is_empty() && !trees.contains(&tree)) {
+            self.corrections.estimates.outdate();
+        }
         if session > last && !self.corrections.is_dormant() {
             self.corrections.begin_session(
                 &self.site,
@@ -48,11 +53,11 @@ impl Controller {
 
 fn conditions<'a>(iteration: &'a Iteration, voting: &Voting) -> Option<Conditions<'a>> {
     let told = voting.agreement.applying().map_or(&[][..], |(_, plan)| &plan.setpoints);
-    let told_q = |place: usize| told.get(place).copied().flatten().map_or(0.0, |setpoint| setpoint.q);
+    let told = |place: usize| told.get(place).copied().flatten();
     let devices = iteration.devices();
     Some(Conditions {
         forecast: iteration.forecast()?,
-        devices: devices.readiness().enumerate().map(|(place, is_ready)| (is_ready, told_q(place))).collect(),
+        devices: devices.readiness().enumerate().map(|(place, is_ready)| (is_ready, told(place))).collect(),
         positions: devices.sure_positions(),
     })
 }

@@ -82,12 +82,13 @@ impl Saved {
             voting::Record::Commit(record) => record.chosen.as_ref(),
             voting::Record::Vote(vote) => Some(vote),
         });
+        let tree = votes.clone().max_by_key(|vote| vote.session).map(|vote| vote.tree);
         let voted = (votes.filter(|vote| vote.footing == footing))
             .map(|vote| (vote.session, vote.session.issued(), vote.setpoints.correction));
         let iterated =
             self.checkpoint.iter().map(|it| (it.header.session, it.measured_at, it.iterate.correction));
         let newest =
             voted.chain(iterated).max_by_key(|&(session, ..)| session).filter(|(.., own)| !own.is_none());
-        newest.map(|(_, at, correction)| Estimates::inheriting(at, correction)).unwrap_or_default()
+        newest.map(|(_, at, correction)| Estimates::inheriting(at, correction, tree)).unwrap_or_default()
     }
 }

@@ -3,34 +3,70 @@
 //! Powers are summed towards the source, and voltages come back. Only the losses then rest on the last round's voltages, so
 //! one sweep is enough. A balanced bus counts as one with a single phase.
 //!
-//! Each number has a *doubt*: how far the devices that were not measured may have moved it. Beside that goes how far
-//! the forecast loads have, since those are not measured either.
+//! Each number has [`Doubts`]: how far it may be off although the records are right.
 
 use feederwide_model::{Complex, Consumption, Forecast, Leg, Legs, MOST_PHASES, Port, Position, Power, Site};
-use nalgebra::{DMatrix, Matrix3, Matrix3x2, Vector3};
+use nalgebra::{DMatrix, Matrix3, Vector3};
 use std::borrow::Cow;
 
 /// Padded with zeros to three phases.
 pub(super) type Phasors = Vector3<Complex>;
+
+/// Loads may be off by this share, and be right again in the next session.
+const LOAD_ERROR: f64 = 0.2;
+
+/// How far a power may be wrong, or how far that may have moved a voltage.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Doubts {
+    /// For devices whose powers are not known. What that explains is no evidence.
+    pub unmeasured: f32,
+    /// For forecast loads, and for devices that measure other powers than they were told. What that explains only narrows limits.
+    pub suspected: f32,
+    /// For inverters that measure less than they were told. A cloud is far likelier than a wrong meter, so that only keeps a
+    /// lower limit from being loosened.
+    pub shaded: f32,
+}
+
+impl Doubts {
+    fn parts(self) -> [f64; 3] {
+        [self.unmeasured, self.suspected, self.shaded].map(f64::from)
+    }
+
+    /// What is left of a `share` by which a voltage is above the model's, as a reason to loosen a limit.
+    pub fn discount(self, share: f64) -> f64 {
+        beyond(share, (self.suspected + if share > 0.0 { self.shaded } else { 0.0 }).into())
+    }
+}
+
+/// The part of `value` that `doubt` cannot explain.
+pub(super) fn beyond(value: f64, doubt: f64) -> f64 {
+    value - value.min(doubt).max(-doubt)
+}
 
 /// One phase of a link: the power that a child draws, or the voltage that a parent gives.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Modelled {
     pub re: f32,
     pub im: f32,
-    pub doubt: f32,
-    pub of_loads: f32,
+    pub doubts: Doubts,
 }
 
-/// What a device is taken to have injected, and by how much its real power may have differed.
-pub(super) type Injection = (Power, f64);
+impl Modelled {
+    pub fn is_plausible(&self) -> bool {
+        (self.re + self.im).is_finite()
+            && self.doubts.parts().iter().all(|part| (0.0..f64::INFINITY).contains(part))
+    }
+}
+
+/// What a device is taken to have injected, and by how much that may have differed.
+pub(super) type Injection = (Power, Doubts);
 
 /// A bus's voltages, or the powers or currents of its branch.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Doubted {
     pub values: Phasors,
-    /// A row for each phase, with its doubt and the part of the loads.
-    pub doubts: Matrix3x2<f64>,
+    /// A row for each phase.
+    pub doubts: Matrix3<f64>,
 }
 
 impl Doubted {
@@ -38,21 +74,21 @@ impl Doubted {
         let at = |place: usize| phases.get(place).copied().unwrap_or_default();
         Self {
             values: Phasors::from_fn(|place, _| Complex::new(at(place).re.into(), at(place).im.into())),
-            doubts: Matrix3x2::from_fn(|place, nth| [at(place).doubt, at(place).of_loads][nth].into()),
+            doubts: Matrix3::from_fn(|place, nth| at(place).doubts.parts()[nth]),
         }
     }
 
     pub fn at(&self, places: impl IntoIterator<Item = usize>) -> Vec<Modelled> {
         let one = |at: usize| {
             let Complex { re, im } = self.values[at];
-            Modelled {
-                re: re as f32,
-                im: im as f32,
-                doubt: self.doubts[(at, 0)] as f32,
-                of_loads: self.doubts[(at, 1)] as f32,
-            }
+            Modelled { re: re as f32, im: im as f32, doubts: self.doubts(at) }
         };
         places.into_iter().map(one).collect()
+    }
+
+    pub fn doubts(&self, phase: usize) -> Doubts {
+        let [unmeasured, suspected, shaded] = [0, 1, 2].map(|nth| self.doubts[(phase, nth)] as f32);
+        Doubts { unmeasured, suspected, shaded }
     }
 }
 
@@ -72,7 +108,7 @@ pub(super) struct Circuit {
     loads: Vec<(Leg, Consumption)>,
     /// What each child draws, by this bus's phases, with the projection of its tie.
     children: Vec<(Phasors, Matrix3<Complex>)>,
-    doubts_mw: Matrix3x2<f64>,
+    doubts_mw: Matrix3<f64>,
 }
 
 /// The places among a bus's phases of those that the child on `port` is tied to.
@@ -114,7 +150,7 @@ impl Circuit {
             shunt: Matrix3::zeros(),
             loads: Vec::new(),
             children: Vec::new(),
-            doubts_mw: Matrix3x2::zeros(),
+            doubts_mw: Matrix3::zeros(),
         };
         if let Some(mut wiring) = site.wiring.as_deref().map(Cow::Borrowed) {
             let has_positions =
@@ -137,14 +173,16 @@ impl Circuit {
         circuit.loads = legs.all.iter().copied().zip(legs.net_consumption(&powers)).collect();
         circuit.legs_of =
             legs.of_device.iter().map(|own| own.iter().map(|&at| legs.all[at]).collect()).collect();
-        for (legs, (_, doubt_mw)) in circuit.legs_of.iter().zip(injections) {
+        for (legs, (_, doubts)) in circuit.legs_of.iter().zip(injections) {
             for phase in legs.iter().flat_map(|leg| [Some(leg.from), leg.to]).flatten() {
-                circuit.doubts_mw[(phase, 0)] += doubt_mw / legs.len() as f64;
+                for (nth, doubt_mw) in doubts.parts().into_iter().enumerate() {
+                    circuit.doubts_mw[(phase, nth)] += doubt_mw / legs.len() as f64;
+                }
             }
         }
         for (leg, load) in legs.all.iter().zip(&legs.loads) {
             for phase in [Some(leg.from), leg.to].into_iter().flatten() {
-                circuit.doubts_mw[(phase, 1)] += load.nominal().re.abs();
+                circuit.doubts_mw[(phase, 1)] += LOAD_ERROR * load.nominal().re.abs();
             }
         }
         Self { fed_from: circuit.plain_places().filter(|_| !site.may_be_transformer()), ..circuit }
@@ -205,11 +243,13 @@ impl Circuit {
         let along = |own: usize, other: usize| {
             (self.impedance[(own, other)] * per_mw[other] * per_mw[own].conj()).re.abs() * values[own].norm()
         };
+        let mut added = Matrix3::from_fn(along) * self.doubts_mw;
+        // Those may be of reactive power too.
+        let at_any_angle =
+            Matrix3::from_fn(|own, other| (self.impedance[(own, other)] * per_mw[other]).norm());
+        added.set_column(1, &(at_any_angle * self.doubts_mw.column(1)));
         (
-            Doubted {
-                values,
-                doubts: self.ratio.abs() * at_parent.doubts + Matrix3::from_fn(along) * self.doubts_mw,
-            },
+            Doubted { values, doubts: self.ratio.abs() * at_parent.doubts + added },
             Doubted {
                 values: arriving,
                 doubts: Matrix3::from_diagonal(&per_mw.map(|own| own.norm())) * self.doubts_mw,

@@ -18,11 +18,13 @@ pub(crate) struct Deviation {
     pub steps: i16,
     /// The impedance on the way to its sensor.
     pub distance_pu: f32,
+    /// Whether that is a device's, with no transformer on the way.
+    pub is_of_device: bool,
 }
 
 impl Deviation {
-    pub fn new(share: f64, distance_pu: f32) -> Self {
-        Self { steps: (share / Correction::STEP).round() as i16, distance_pu }
+    pub fn new(share: f64, distance_pu: f32, is_of_device: bool) -> Self {
+        Self { steps: (share / Correction::STEP).round() as i16, distance_pu, is_of_device }
     }
 
     pub fn share(self) -> f64 {
@@ -83,5 +85,5 @@ pub(super) fn as_one(phases: &[Vec<Deviation>]) -> Option<Deviation> {
     let measured = || phases.iter().filter(|nearest| !nearest.is_empty());
     let distance_pu = measured().map(|nearest| nearest[0].distance_pu).reduce(f32::min)?;
     let sum: f64 = measured().map(|nearest| confirmed_and_likely(nearest)[1]).sum();
-    Some(Deviation::new(sum / measured().count() as f64, distance_pu))
+    Some(Deviation::new(sum / measured().count() as f64, distance_pu, false))
 }

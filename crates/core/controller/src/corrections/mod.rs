@@ -5,7 +5,8 @@
 //! sensors differ from those ([`deviations`]), and it draws its [`verdict`]. A session freezes the mean of the last rounds
 //! ([`estimate`]), and the operator is told what persists ([`discrepancies`]).
 //!
-//! Only what two sensors confirm moves a model. One alone can narrow the limits, and do nothing else.
+//! Any sensor can narrow a limit. To loosen one takes two kinds of them, which seldom share an error: the nearest meter towards
+//! the transformer, and the median of the devices. So right records stay safe, whatever either kind reads.
 //!
 //! No round waits for a time, and no session for a round. One that a silent bus holds up is dropped.
 
@@ -17,7 +18,7 @@ mod round;
 mod verdict;
 mod window;
 
-pub(crate) use circuit::Modelled;
+pub(crate) use circuit::{Doubts, Modelled};
 pub(crate) use deviations::Deviation;
 pub use discrepancies::Discrepancy;
 pub(crate) use estimate::{Estimates, given_way};
@@ -27,8 +28,8 @@ use circuit::{Circuit, Phasors};
 use discrepancies::Evidence;
 use feederwide_link::{Lane, Link, Update};
 use feederwide_model::{
-    DeviceId, DeviceKind, Forecast, Instant, Leg, MOST_PHASES, Measurement, Port, Position, SessionId, Site,
-    Terminals, UnixTime,
+    DeviceId, DeviceKind, Fingerprint, Forecast, Instant, Leg, MOST_PHASES, Measurement, Port, Position,
+    SessionId, Setpoint, Site, Terminals, UnixTime,
 };
 use round::Round;
 use serde::{Deserialize, Serialize};
@@ -98,26 +99,29 @@ pub(crate) enum Stage {
     #[default]
     Idle,
     Model(Vec<Modelled>),
-    /// From a parent, with what the nearest meter above reads beyond the model, in steps of its line's rating.
-    Deviations(Vec<Vec<Deviation>>, u16),
+    /// Only a parent tells of a meter.
+    Deviations(Vec<Vec<Deviation>>, Metered),
+}
+
+/// What the nearest meter towards the transformer reads beyond the model, in [steps](feederwide_model::Correction::STEP).
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Metered {
+    /// As a share of its line's rating.
+    pub current: u16,
+    /// For each phase of the link, as far as no doubt explains it.
+    pub voltages: Vec<i16>,
 }
 
 impl Stage {
     fn is_plausible(&self) -> bool {
         match self {
             Self::Idle => true,
-            Self::Model(phases) => {
-                phases.len() <= MOST_PHASES
-                    && phases.iter().all(|it| {
-                        (it.re + it.im + it.doubt + it.of_loads).is_finite()
-                            && it.doubt.min(it.of_loads) >= 0.0
-                    })
-            }
-            Self::Deviations(phases, _) => {
+            Self::Model(phases) => phases.len() <= MOST_PHASES && phases.iter().all(Modelled::is_plausible),
+            Self::Deviations(phases, metered) => {
                 let fits = |own: &Vec<Deviation>| {
                     own.len() <= deviations::NEAREST && own.iter().all(Deviation::is_plausible)
                 };
-                phases.len() <= MOST_PHASES && phases.iter().all(fits)
+                phases.len().max(metered.voltages.len()) <= MOST_PHASES && phases.iter().all(fits)
             }
         }
     }
@@ -126,9 +130,9 @@ impl Stage {
 /// What the bus knows, beside its readings, of the time that those cover.
 pub(crate) struct Conditions<'a> {
     pub forecast: &'a Forecast,
-    /// For each device, whether it takes orders, and the reactive power that it was last told. One that is left out may be so
+    /// For each device, whether it takes orders, and what it was last told. One that is left out may be so
     /// because its meter is wrong.
-    pub devices: Vec<(bool, f64)>,
+    pub devices: Vec<(bool, Option<Setpoint>)>,
     /// Where the steppers stand, unless that is in doubt.
     pub positions: Option<Vec<Position>>,
 }
@@ -227,6 +231,14 @@ impl Corrections {
         }
     }
 
+    /// The bus is in this `tree`. What was measured against another's model says little about its own.
+    pub fn note_tree(&mut self, tree: Fingerprint) {
+        if self.estimates.tree.replace(tree).is_some_and(|former| former != tree) {
+            self.estimates.outdate();
+            self.rounds.clear();
+        }
+    }
+
     pub fn on_new_incarnation(&mut self, port: Port) {
         self.peers
             .get_mut(port)
@@ -311,7 +323,7 @@ impl Corrections {
         &self,
         site: &Site,
         forecast: &Forecast,
-        devices: &[(bool, f64)],
+        devices: &[(bool, Option<Setpoint>)],
         positions: &[Position],
         span_s: f64,
     ) -> Own {
@@ -329,12 +341,12 @@ impl Corrections {
             })
         };
         let faults = Vec::from_iter(self.sensors.iter().enumerate().map(fault));
-        let injections = Vec::from_iter(devices.iter().enumerate().map(|(place, &(is_ready, told_q))| {
+        let injections = Vec::from_iter(devices.iter().enumerate().map(|(place, &(is_ready, told))| {
             let sensor = &self.sensors[place];
             let is_believed = is_ready
                 && faults[place] != Some(SensorFault::Absurd)
                 && (sensor.has_changed() || !sensor.has_voltage);
-            sensor.injection(&site.devices[place], forecast.ranges[place], told_q, is_believed, span_s)
+            sensor.injection(&site.devices[place], forecast.ranges[place], told, is_believed, span_s)
         }));
         let circuit = Circuit::new(site, forecast, positions, &injections);
         let to_ground = |phase| site.wiring.as_ref().map_or(Leg::BALANCED, |wiring| wiring.leg(phase, None));

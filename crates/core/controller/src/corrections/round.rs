@@ -1,9 +1,9 @@
 //! One round at one bus: two sweeps of the tree, the first for the model's voltages and the second for the deviations.
 
-use super::Stage;
 use super::circuit::{Circuit, Doubted, Modelled, Phasors, tied_places};
 use super::deviations::{Deviation, Panel, as_one};
 use super::verdict::{Found, Own};
+use super::{Metered, Stage};
 use feederwide_model::{Correction, Port, Site};
 
 /// What a round waits for.
@@ -31,9 +31,8 @@ impl Stage {
         if let Self::Model(phases) = self { Some(phases) } else { None }
     }
 
-    fn deviations(&self) -> Option<(&[Vec<Deviation>], f64)> {
-        let Self::Deviations(phases, steps) = self else { return None };
-        Some((phases, f64::from(*steps) * Correction::STEP))
+    fn deviations(&self) -> Option<(&[Vec<Deviation>], &Metered)> {
+        if let Self::Deviations(phases, metered) = self { Some((phases, metered)) } else { None }
     }
 }
 
@@ -137,17 +136,20 @@ impl Round {
             };
             nearest.into_iter().flatten().map(|deviation| across_line(site, deviation)).collect()
         };
-        tell(port, Stage::Deviations((0..parent_phases).map(of_parent_phase).collect(), 0));
+        tell(port, Stage::Deviations((0..parent_phases).map(of_parent_phase).collect(), Metered::default()));
         Some(())
     }
 
     fn pass_deviations(&mut self, site: &Site, tell: &mut impl FnMut(Port, Stage)) -> Option<Found> {
         let own = self.own.as_ref()?;
         let (Circuit { phases, fed_from, .. }, mut unexplained) = (&own.circuit, own.found.unexplained);
+        let mut metered = own.found.metered;
         if let Some(port) = site.parent_port() {
-            let (above, at_meter) = self.heard[port].deviations()?;
-            unexplained = unexplained.or(fed_from.and(Some(at_meter)));
-            for phase in 0..*phases {
+            let (above, Metered { current, voltages }) = self.heard[port].deviations()?;
+            unexplained = unexplained.or(fed_from.and(Some(f64::from(*current) * Correction::STEP)));
+            for (phase, metered) in metered.iter_mut().enumerate().take(*phases) {
+                let steps = fed_from.and_then(|places| voltages.get(places[phase]));
+                *metered = metered.or(steps.map(|&steps| f64::from(steps) * Correction::STEP));
                 let nearest = match fed_from {
                     Some(places) => above.get(places[phase]).cloned().unwrap_or_default(),
                     None => Vec::from_iter(as_one(above)),
@@ -158,11 +160,16 @@ impl Round {
             }
         }
         let unexplained = unexplained.unwrap_or(0.0).min(Correction::MOST);
+        let metered = metered.map(Option::unwrap_or_default);
         for port in site.child_ports() {
-            let told = tied_places(site, port).into_iter().map(|phase| self.panel.nearest(phase, Some(port)));
-            tell(port, Stage::Deviations(told.collect(), (unexplained / Correction::STEP) as u16));
+            let places = tied_places(site, port);
+            let told = places.iter().map(|&phase| self.panel.nearest(phase, Some(port))).collect();
+            let voltages =
+                places.iter().map(|&phase| (metered[phase] / Correction::STEP).round() as i16).collect();
+            let current = (unexplained / Correction::STEP) as u16;
+            tell(port, Stage::Deviations(told, Metered { current, voltages }));
         }
-        Some(self.own.take()?.conclude(site, &self.panel, unexplained))
+        Some(self.own.take()?.conclude(site, &self.panel, unexplained, metered))
     }
 }
 

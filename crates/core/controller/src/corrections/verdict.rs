@@ -1,10 +1,10 @@
 //! What a bus makes of one round, once it has heard all its deviations.
 
 use super::SensorFault;
-use super::circuit::{Circuit, Doubted, Phasors, tied_places};
+use super::circuit::{Circuit, Doubted, beyond, tied_places};
 use super::deviations::{Deviation, Panel, confirmed_and_likely, median};
 use super::discrepancies::Clues;
-use super::estimate::Estimate;
+use super::estimate::{Estimate, Shares, agreed};
 use feederwide_model::{Correction, Leg, MOST_PHASES, Site};
 
 /// A sensor that is this far from what its neighbours confirm is named, and not believed. If it is right, it is on another
@@ -45,8 +45,9 @@ pub(super) struct Found {
     pub unexplained: Option<f64>,
     /// For each sensor and phase that it touches, the share by which it is above the model.
     shares: Vec<(usize, usize, f64)>,
-    modelled: Phasors,
-    loads_pu: [f64; MOST_PHASES],
+    /// The same of the meter, as a reason to loosen a limit.
+    pub metered: [Option<f64>; MOST_PHASES],
+    modelled: Doubted,
 }
 
 impl Found {
@@ -58,14 +59,14 @@ impl Found {
 impl Own {
     /// Gives the bus a deviation on each phase that a sensor touches. Whatever the doubts can explain is no evidence.
     pub fn compare_voltages(&mut self, modelled: &Doubted, panel: &mut Panel) {
-        let Found { faults, shares, .. } = &mut self.found;
+        let Found { faults, shares, metered, .. } = &mut self.found;
         for Reading { sensor, legs, v_pu } in &self.readings {
             let phases = || legs.iter().flat_map(|leg| [Some(leg.from), leg.to]).flatten();
             let sum: f64 =
                 legs.iter().map(|leg| leg.voltage(modelled.values.as_slice()).norm() / leg.nominal).sum();
             let share = v_pu * legs.len() as f64 / sum - 1.0;
-            let doubt = phases().map(|at| modelled.doubts[(at, 0)]).fold(0.0, f64::max);
-            let share = share - share.min(doubt).max(-doubt);
+            let share =
+                beyond(share, phases().map(|at| modelled.doubts(at).unmeasured).fold(0.0, f32::max).into());
             if share.abs() <= Correction::MOST {
                 shares.extend(phases().map(|phase| (*sensor, phase, share)));
             } else {
@@ -73,13 +74,16 @@ impl Own {
             }
         }
         shares.retain(|&(sensor, ..)| faults[sensor].is_none());
-        for phase in 0..MOST_PHASES {
-            let own = shares.iter().filter(|own| own.1 == phase).map(|own| own.2);
-            median(own.collect())
-                .into_iter()
-                .for_each(|share| panel.add(phase, None, Deviation::new(share, 0.0)));
+        for (phase, metered) in metered.iter_mut().enumerate() {
+            let [of_meter, _] = [false, true].map(|is_device| {
+                let own =
+                    shares.iter().filter(|own| own.1 == phase && (own.0 + 1 < faults.len()) == is_device);
+                median(own.map(|own| own.2).collect())
+                    .inspect(|&share| panel.add(phase, None, Deviation::new(share, 0.0, is_device)))
+            });
+            *metered = of_meter.map(|share| modelled.doubts(phase).discount(share));
         }
-        (self.found.modelled, self.found.loads_pu) = (modelled.values, modelled.doubts.column(1).into());
+        self.found.modelled = *modelled;
     }
 
     /// Likewise compares the meter with the `currents` that arrive in the model.
@@ -90,44 +94,48 @@ impl Own {
         else {
             return;
         };
-        let most = currents
-            .values
-            .iter()
-            .zip(&currents.doubts.column(0))
-            .map(|(own, doubt)| own.norm() + doubt)
-            .fold(0.0, f64::max);
+        let doubts = || (0..MOST_PHASES).map(|phase| f64::from(currents.doubts(phase).unmeasured));
+        let most =
+            currents.values.iter().zip(doubts()).map(|(own, doubt)| own.norm() + doubt).fold(0.0, f64::max);
         let (share, modelled_mw, doubt_mw) =
-            ((i_pu - most) / rating, currents.values.dotc(modelled).re, currents.doubts.column(0).sum());
+            ((i_pu - most) / rating, currents.values.dotc(&modelled.values).re, doubts().sum::<f64>());
         let is_reversed = (p + modelled_mw).abs() < modelled_mw.abs() / 2.0 - doubt_mw
             && p.abs() > MOST_UNEXPLAINED * rating;
         if share.is_nan() || share > MOST_UNEXPLAINED || is_reversed {
             *fault = Some(SensorFault::Disagrees);
         } else {
             *unexplained = Some(share.max(0.0));
-            clues.load_mw = Some(p - modelled_mw - (p - modelled_mw).min(doubt_mw).max(-doubt_mw));
+            clues.load_mw = Some(beyond(p - modelled_mw, doubt_mw));
         }
     }
 
-    /// `unexplained` is that of the nearest meter on the way to the transformer.
-    pub fn conclude(mut self, site: &Site, panel: &Panel, unexplained: f64) -> Found {
-        for phase in 0..self.circuit.phases {
-            let nearest = panel.nearest(phase, None);
+    /// `unexplained` and `metered` are those of the nearest meter on the way to the transformer.
+    pub fn conclude(
+        mut self,
+        site: &Site,
+        panel: &Panel,
+        unexplained: f64,
+        metered: [f64; MOST_PHASES],
+    ) -> Found {
+        for (phase, metered) in metered.into_iter().enumerate().take(self.circuit.phases) {
+            let (nearest, doubts) = (panel.nearest(phase, None), self.found.modelled.doubts(phase));
+            let of_devices = Vec::from_iter(nearest.iter().copied().filter(|own| own.is_of_device));
+            let mut loosening = agreed(metered, doubts.discount(confirmed_and_likely(&of_devices)[0]));
             let [confirmed, likely] = confirmed_and_likely(&nearest);
             let mut span = [confirmed.min(likely), confirmed.max(likely)];
             for &(sensor, _, share) in self.found.shares.iter().filter(|own| own.1 == phase) {
                 if nearest.len() >= 3 && (share - confirmed).abs() > DISAGREEMENT {
-                    self.found.faults[sensor] = Some(SensorFault::Disagrees);
+                    (self.found.faults[sensor], loosening) =
+                        (Some(SensorFault::Disagrees), agreed(loosening, share));
                 } else {
                     span = [span[0].min(share), span[1].max(share)];
                 }
             }
             if !nearest.is_empty() {
-                let estimate = self.found.estimate.get_or_insert(Estimate {
-                    unexplained,
-                    loads_pu: self.found.loads_pu,
-                    ..Estimate::default()
-                });
-                estimate.phases[phase] = [span[0], confirmed, span[1]];
+                let estimate =
+                    self.found.estimate.get_or_insert(Estimate { unexplained, ..Estimate::default() });
+                estimate.phases[phase] =
+                    Shares { span, confirmed, doubt: doubts.suspected.into(), loosening };
             }
         }
         self.found.clues.tap_share = self.tap_share(site, panel);
@@ -156,7 +164,7 @@ impl Own {
         let &[recorded] = &tied_places(site, port)[..] else { return None };
         let voltage = |phase: usize, nearest: Vec<Deviation>| {
             let share = median(nearest.into_iter().map(Deviation::share).collect())?;
-            Some(self.found.modelled[phase].norm() * (1.0 + share)).filter(|&v_pu| v_pu > 0.0)
+            Some(self.found.modelled.values[phase].norm() * (1.0 + share)).filter(|&v_pu| v_pu > 0.0)
         };
         let (implied, mut misfits) = (voltage(recorded, panel.beyond(recorded, port))?, [0.0; MOST_PHASES]);
         for (phase, misfit) in misfits.iter_mut().enumerate().take(self.circuit.phases) {

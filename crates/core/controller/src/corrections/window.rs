@@ -1,8 +1,11 @@
 //! The means of what a bus's sensors have read since the last round, and which of them can be believed.
 
 use super::SensorFault;
-use super::circuit::Injection;
-use feederwide_model::{Device, DeviceRange, Instant, MOST_PHASES, Measurement, Power, Site, Terminals};
+use super::circuit::{Doubts, Injection, beyond};
+use feederwide_model::{
+    ACCURACY_SHARE, Device, DeviceKind, DeviceRange, Instant, MOST_PHASES, Measurement, Power, Setpoint,
+    Site, Terminals,
+};
 use std::time::Duration;
 
 /// A reading stands for the time since the one before it, up to this.
@@ -129,7 +132,7 @@ impl Sensor {
         &self,
         device: &Device,
         range: DeviceRange,
-        told_q: f64,
+        told: Option<Setpoint>,
         believed: bool,
         span_s: f64,
     ) -> Injection {
@@ -137,7 +140,20 @@ impl Sensor {
         let DeviceRange { p_ref, p_min, p_max } = device.within_sun(range);
         let [low, high] =
             [p_min.min(p_ref).clamp(-device.most_p(), 0.0), p_max.max(p_ref).clamp(0.0, device.most_p())];
-        let (p, doubt_mw) = p.map_or((low.midpoint(high), (high - low) / 2.0), |p| (p, 0.0));
-        (Power { p, q: q.unwrap_or(device.q_per_p.map_or(told_q, |ratio| ratio * p)) }, doubt_mw)
+        let told = told.unwrap_or(device.fallback(range).into());
+        let Some(p) = p else {
+            let p = low.midpoint(high);
+            let q = q.unwrap_or(device.q_per_p.map_or(told.q, |ratio| ratio * p));
+            return (Power { p, q }, Doubts { unmeasured: ((high - low) / 2.0) as f32, ..Doubts::default() });
+        };
+        let due_q = device.q_per_p.map_or(told.q, |ratio| ratio * p);
+        let on_curve = self.voltages[0].over(span_s).filter(|_| told.slope > 0.0);
+        let (q, on_curve) = (q.unwrap_or(due_q), on_curve.map_or(due_q, |v_pu| told.curve().at(v_pu)));
+        let counted = |miss: f64| if miss.abs() > ACCURACY_SHARE * device.s_max_mva { miss } else { 0.0 };
+        let missed_q = counted(beyond(q - due_q.midpoint(on_curve), (due_q - on_curve).abs() / 2.0));
+        let missed_p = counted(p - told.p);
+        let shaded = if device.kind == DeviceKind::Solar { (-missed_p).max(0.0) } else { 0.0 };
+        let suspected = (missed_p + shaded).hypot(missed_q) as f32;
+        (Power { p, q }, Doubts { unmeasured: 0.0, suspected, shaded: shaded as f32 })
     }
 }

@@ -18,7 +18,8 @@
 use super::{Devices, LeftOut, Sensitivity};
 use feederwide_agreement::Stance;
 use feederwide_model::{
-    Allotment, Bid, Correction, DeviceRange, Forecast, InjectionRange, Power, Resolution, Setpoint, Site,
+    Allotment, Bid, Correction, Curve, DeviceRange, Forecast, InjectionRange, Power, Resolution, Setpoint,
+    Site,
 };
 use feederwide_solver::Estimate;
 
@@ -210,7 +211,7 @@ impl Problem {
             if device.has_curve() && !resolution.lacks_curves && slopes[index] > 0.0 {
                 let factor = self.correction.terminal_factor(&self.site);
                 return Some(
-                    Setpoint { widening_pu: widening_pu.map(|own| factor * own), ..setpoint }
+                    Setpoint { widening_pu: widening_pu.map(|own| scaled_widening(own, factor)), ..setpoint }
                         .with_curve(
                             device,
                             factor * estimate.terminal_voltage(&self.site, device),
@@ -222,5 +223,14 @@ impl Problem {
             Some(setpoint)
         };
         injections.iter().enumerate().map(setpoint).collect()
+    }
+}
+
+/// A curve's corners must stay on their steps, or no device could hold them.
+fn scaled_widening(widening_pu: f64, factor: f64) -> f64 {
+    if factor <= 1.0 {
+        widening_pu
+    } else {
+        (factor * widening_pu / Curve::STEP_PU).ceil() / Curve::STEP_PU.recip()
     }
 }

@@ -1,11 +1,15 @@
 //! A correction that leaves a session no solution gives way, since a failed session protects nobody.
 //!
 //! It is one of the session's [guesses](crate::strategy). A limit that the iterate exceeds moves back by that much, so the
-//! devices still do what they can for it. At the next attempt it goes all the way to where the records have it, and at the last every limit does.
+//! devices still do what they can for it. It goes half of the way at least, even if the iterate is only near it, since that of a far
+//! bus lags. At the next attempt it goes all the way to where the records have it, and at the last every limit does.
 
 use super::Iteration;
 use crate::corrections::given_way;
 use feederwide_model::{Correction, Leg, Limit, Site};
+
+/// A limit that gives way leaves this much room beyond the iterate.
+const SLACK: f64 = 0.005;
 
 impl Iteration {
     /// Whether to begin again with an eased correction. Until the search for the nearest miss has blamed a limit, the iterate
@@ -33,7 +37,8 @@ impl Iteration {
                     .map(|leg| leg.voltage(point.voltage.as_slice()).norm() / leg.nominal)
                     .collect(),
             };
-            let worst = magnitudes.into_iter().map(|own| kind.excess(cost.limit.at, own)).fold(0.0, f64::max);
+            let worst =
+                magnitudes.into_iter().map(|own| kind.excess(cost.limit.at, own) + SLACK).fold(0.0, f64::max);
             match restarts {
                 1 => worst,
                 2 if worst == 0.0 => 0.0,

@@ -18,8 +18,7 @@ fn measure(feeder: &mut Feeder, seconds: u32) {
 
 /// The records are mended at one bus, as by `change --tap`. The buses beyond it keep the rounds that they held before.
 #[test]
-#[should_panic(expected = "the mended error is corrected again")]
-fn known_issue_a_correction_outlasts_the_error_that_a_change_has_mended() {
+fn a_correction_ends_with_the_error_that_a_change_has_mended() {
     let share = |feeder: &Feeder| feeder.status(1).applied.unwrap().correction.voltage_shares[0];
     let mut feeder = Feeder::after(1);
     measure(&mut feeder, 180);
