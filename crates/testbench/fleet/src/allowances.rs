@@ -21,7 +21,6 @@ pub(crate) fn allowances(
         withheld: case.sessions().filter(is_withheld).collect(),
         best_effort: options.policy == Policy::BestEffort,
         strict: options.policy == Policy::Strict,
-        disturbed: !options.wrong_records.is_empty(),
         faults: !scheduled_faults.is_empty(),
         fault_times: (!scheduled_faults.is_empty()).then_some(fault_times),
         min_delay_s: options.min_delay().as_secs_f64(),

@@ -282,7 +282,13 @@ impl Unit {
         };
         let wanted = match self.mode {
             Mode::Setpoint(_, setpoint) => {
-                Power { p: self.shed_mw.unwrap_or(setpoint.told_p()), q: setpoint.curve().at(self.v_pu) }
+                // An order's cap may be in another register than the setpoint.
+                let most_mw =
+                    self.bound_mw.filter(|_| self.device.kind == DeviceKind::Solar).unwrap_or(f64::MAX);
+                Power {
+                    p: self.shed_mw.unwrap_or(setpoint.told_p()).min(most_mw),
+                    q: setpoint.curve().at(self.v_pu),
+                }
             }
             Mode::Bridge(bridge) => Power {
                 p: bridge.cap_mw.map_or(own_p, |cap| cap.min(self.range.p_ref)),

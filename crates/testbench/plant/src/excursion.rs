@@ -70,27 +70,27 @@ pub struct StageTotal {
 }
 
 impl Excursion {
-    /// The excursion that begins with this state, if the state is out of tolerance.
+    /// The excursion that begins with these [`excesses`], if they are out of tolerance. There are none if the voltage has collapsed.
     pub(crate) fn find(
-        problem: &Problem,
-        state: Option<&PowerFlow>,
+        source: BusId,
+        excesses: Option<impl Iterator<Item = (BusId, f64, f64)>>,
         start_s: f64,
         session: Session,
         stage: Stage,
     ) -> Option<Self> {
-        let collapsed = if state.is_some() { 0.0 } else { f64::INFINITY };
+        let collapsed = if excesses.is_some() { 0.0 } else { f64::INFINITY };
         let (mut voltage, mut current) = ((collapsed, None), (collapsed, None));
-        for (bus, outside, above) in state.into_iter().flat_map(|state| excesses(problem, state)) {
+        for (bus, outside, above) in excesses.into_iter().flatten() {
             for (worst, excess) in [(&mut voltage, outside), (&mut current, above)] {
                 if excess > worst.0 {
                     *worst = (excess, Some(bus));
                 }
             }
         }
-        (voltage.0 > tolerance::VOLTAGE_PU || current.0 > tolerance::CURRENT_SHARE).then(|| Self {
+        (voltage.0 > tolerance::VOLTAGE_PU || current.0 > tolerance::CURRENT_SHARE).then_some(Self {
             start_s,
             duration_s: 0.0,
-            source: problem.sites()[0].bus,
+            source,
             session,
             stage,
             voltage_pu: voltage.0,
@@ -127,6 +127,44 @@ pub(crate) fn excesses(problem: &Problem, state: &PowerFlow) -> impl Iterator<It
     })
 }
 
+/// The part of each true excess that the network would have by its `recorded` state too. If that has collapsed, it is all.
+pub(crate) fn unexplained_excesses<'a>(
+    problem: &'a Problem<'a>,
+    state: &'a PowerFlow,
+    recorded: Option<&'a PowerFlow>,
+) -> impl Iterator<Item = (BusId, f64, f64)> {
+    let recorded = recorded.unwrap_or(state);
+    let is_high = |state: &PowerFlow, bus: usize| state.v[bus].sqrt() > problem.sites()[bus].v_max_pu;
+    let both = problem.lines().zip(excesses(problem, state).zip(excesses(problem, recorded)));
+    both.map(move |((bus, ..), (real, of_records))| {
+        let is_same_limit = is_high(state, bus) == is_high(recorded, bus);
+        (real.0, if is_same_limit { real.1.min(of_records.1) } else { 0.0 }, real.2.min(of_records.2))
+    })
+}
+
+/// The excursions of one tree.
+#[derive(Clone, Default)]
+pub(crate) struct Spells {
+    /// The one that the last sample found, still without its duration.
+    open: Option<Excursion>,
+    pub closed: Vec<Excursion>,
+}
+
+impl Spells {
+    pub fn note(&mut self, time_s: f64, found: Option<Excursion>) {
+        match (&mut self.open, found) {
+            (Some(open), Some(found)) if (open.session, open.stage) == (found.session, found.stage) => {
+                open.take_worst(&found);
+            }
+            (open, found) => {
+                let ended = std::mem::replace(open, found);
+                self.closed
+                    .extend(ended.map(|ended| Excursion { duration_s: time_s - ended.start_s, ..ended }));
+            }
+        }
+    }
+}
+
 /// Sums up each stage that had an excursion.
 pub fn totals(excursions: &[Excursion]) -> Vec<StageTotal> {
     let total = |stage| {
@@ -152,8 +190,11 @@ pub fn totals(excursions: &[Excursion]) -> Vec<StageTotal> {
 
 /// Writes `excursions.csv` into a record's folder.
 pub fn write_excursions(folder: &Path, excursions: &[Excursion]) -> io::Result<()> {
-    let mut writer =
-        csv::WriterBuilder::new().has_headers(false).from_path(folder.join(feederwide_record::EXCURSIONS))?;
+    write(&folder.join(feederwide_record::EXCURSIONS), excursions)
+}
+
+pub(crate) fn write(path: &Path, excursions: &[Excursion]) -> io::Result<()> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_path(path)?;
     writer.write_record(HEADER.split(','))?;
     excursions.iter().try_for_each(|excursion| writer.serialize(excursion))?;
     writer.flush()

@@ -4,8 +4,9 @@
 
 use crate::bill::Ledger;
 use crate::device::{Mode, Unit};
+use crate::excursion::{Spells, excesses, unexplained_excesses};
 use crate::{Excursion, Stage};
-use feederwide_grid::{PowerFlow, Problem};
+use feederwide_grid::{Case, Conditions, PowerFlow, Problem, Tree};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{DeviceRange, Power, Session};
 use feederwide_record::Period;
@@ -18,7 +19,7 @@ const LONGEST_RAMP_S: f64 = 60.0;
 
 /// Each method is given the tree's `problem`, with the conditions as they are.
 #[derive(Clone)]
-pub(crate) struct Feeder {
+pub(crate) struct Feeder<'a> {
     pub units: Vec<Unit>,
     /// The last power flow, unless the voltage collapsed.
     pub state: Option<PowerFlow>,
@@ -36,12 +37,14 @@ pub(crate) struct Feeder {
     is_cut: bool,
     /// When the power flow is next due.
     sample_s: f64,
-    /// The excursion that the last sample found, still without its duration.
-    open: Option<Excursion>,
-    closed: Vec<Excursion>,
+    excursions: Spells,
+    /// What the controllers take the tree to be, if that is wrong.
+    pub records: Option<(&'a Case, &'a Tree)>,
+    /// Then the excursions at the setpoints, as far as the errors of those records do not explain them.
+    pub unexplained: Spells,
 }
 
-impl Feeder {
+impl Feeder<'_> {
     pub fn new(units: impl Iterator<Item = Unit>) -> Self {
         Self {
             units: units.collect(),
@@ -55,8 +58,9 @@ impl Feeder {
             released_again: BTreeSet::new(),
             is_cut: false,
             sample_s: f64::INFINITY,
-            open: None,
-            closed: Vec::new(),
+            excursions: Spells::default(),
+            records: None,
+            unexplained: Spells::default(),
         }
     }
 
@@ -117,9 +121,10 @@ impl Feeder {
     pub fn finish(&mut self, time_s: f64, problem: &Problem) -> Vec<Excursion> {
         self.run_until(time_s, problem);
         self.units.iter_mut().for_each(|unit| unit.advance(time_s));
-        self.note(time_s, None);
+        self.excursions.note(time_s, None);
+        self.unexplained.note(time_s, None);
         self.end_period(time_s);
-        std::mem::take(&mut self.closed)
+        std::mem::take(&mut self.excursions.closed)
     }
 
     /// A session that has begun twice counts for both times.
@@ -157,7 +162,11 @@ impl Feeder {
         }
         let at_rest = self.units.iter().all(Unit::is_at_rest);
         let stage = self.stage(time_s, at_rest);
-        self.note(time_s, Excursion::find(problem, state.as_ref(), time_s, self.session, stage));
+        let excesses = state.as_ref().map(|state| excesses(problem, state));
+        let found = Excursion::find(problem.sites()[0].bus, excesses, time_s, self.session, stage);
+        self.excursions.note(time_s, found);
+        let unexplained = found.and_then(|found| self.unexplained_part(found, problem, state.as_ref()));
+        self.unexplained.note(time_s, unexplained);
         self.state = state;
         let cut_off_s = time_s + self.units.iter().map(Unit::lasts_s).fold(f64::INFINITY, f64::min) + STEP_S;
         self.sample_s = match stage {
@@ -200,16 +209,25 @@ impl Feeder {
         }
     }
 
-    fn note(&mut self, time_s: f64, found: Option<Excursion>) {
-        match (&mut self.open, found) {
-            (Some(open), Some(found)) if (open.session, open.stage) == (found.session, found.stage) => {
-                open.take_worst(&found);
-            }
-            (open, found) => {
-                let ended = std::mem::replace(open, found);
-                self.closed
-                    .extend(ended.map(|ended| Excursion { duration_s: time_s - ended.start_s, ..ended }));
-            }
-        }
+    /// What is left of an excursion at the setpoints, if each limit counts only as far as the recorded network passes it too.
+    /// Curves and shedding answer the errors, so there the devices stay at their proved points.
+    fn unexplained_part(
+        &self,
+        found: Excursion,
+        problem: &Problem,
+        state: Option<&PowerFlow>,
+    ) -> Option<Excursion> {
+        let (case, tree) = self.records.filter(|_| found.applied().is_some())?;
+        let conditions =
+            Conditions { positions: problem.positions().clone(), ..case.conditions(self.session).clone() };
+        let output = |unit: &Unit| match unit.mode {
+            Mode::Setpoint(_, told) if told.slope > 0.0 || unit.shed_mw.is_some() => told.power(),
+            _ => unit.output,
+        };
+        let recorded = Problem::new(case.network(), tree, &conditions)
+            .power_flow(&Vec::from_iter(self.units.iter().map(output)));
+        let Some(state) = state else { return recorded.is_none().then_some(found) };
+        let excesses = unexplained_excesses(problem, state, recorded.as_ref());
+        Excursion::find(found.source, Some(excesses), found.start_s, found.session, found.stage)
     }
 }

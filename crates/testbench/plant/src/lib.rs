@@ -59,7 +59,7 @@ pub struct Plant<'a> {
     case: &'a Case,
     /// The loads and the devices' ranges, as they are now.
     conditions: Conditions,
-    feeders: Vec<Feeder>,
+    feeders: Vec<Feeder<'a>>,
     cuts: Vec<PowerCut>,
     /// When those have yet to change anything, the latest first.
     changes_s: Vec<f64>,
@@ -129,6 +129,21 @@ impl<'a> Plant<'a> {
         Self { uncut: (!cuts.is_empty()).then(|| self.conditions.clone()), cuts, changes_s, ..self }
     }
 
+    /// The same plant, whose controllers have these `records` of it. Those are wrong, unless they are its very case.
+    pub fn recorded_as(mut self, records: &'a Case) -> Self {
+        for (feeder, tree) in self.feeders.iter_mut().zip(records.network().trees()) {
+            feeder.records = (!std::ptr::eq(records, self.case)).then_some((records, tree));
+        }
+        self
+    }
+
+    /// After its [end](Self::finish), if its records are wrong: the excursions at the setpoints that their errors do not explain.
+    /// Such a limit is passed in the recorded network too, so no session without sensors would have let that happen.
+    pub fn unexplained(&self) -> Option<Vec<Excursion>> {
+        let all = self.feeders.iter().flat_map(|feeder| &feeder.unexplained.closed).copied();
+        self.feeders.iter().any(|feeder| feeder.records.is_some()).then(|| all.collect())
+    }
+
     /// Goes through the changes of supply before this time.
     fn follow_supply(&mut self, time_s: f64) {
         while let Some(change_s) = self.changes_s.pop_if(|change_s| *change_s < time_s) {
@@ -176,7 +191,7 @@ impl<'a> Plant<'a> {
         feeder.alter(time_s, device, |unit| unit.shed_mw = shed_mw, &problem);
     }
 
-    /// Its registers hold its real power at or under this, or leave it free. That counts while it has no setpoint.
+    /// Its registers hold its real power at or under this, or leave it free. That counts for an inverter, and while any other has no setpoint.
     pub fn bound(&mut self, time_s: f64, device: usize, bound_mw: Option<f64>) {
         self.follow_supply(time_s);
         let (feeder, device, problem) = self.feeder_of(device);
@@ -204,7 +219,7 @@ impl<'a> Plant<'a> {
     }
 
     /// With the device's index there.
-    fn feeder_of(&mut self, device: usize) -> (&mut Feeder, usize, Problem<'_>) {
+    fn feeder_of(&mut self, device: usize) -> (&mut Feeder<'a>, usize, Problem<'_>) {
         let network = self.case.network();
         let index = network.tree_of(network.devices()[device].0);
         let tree = &network.trees()[index];
@@ -306,7 +321,7 @@ impl<'a> Plant<'a> {
         course.write_into(folder)
     }
 
-    fn each_feeder(&mut self) -> impl Iterator<Item = (&mut Feeder, Problem<'_>)> {
+    fn each_feeder(&mut self) -> impl Iterator<Item = (&mut Feeder<'a>, Problem<'_>)> {
         let (network, conditions) = (self.case.network(), &self.conditions);
         let problems = network.trees().iter().map(|tree| Problem::new(network, tree, conditions));
         self.feeders.iter_mut().zip(problems)

@@ -21,6 +21,8 @@ use std::path::{Path, PathBuf};
 
 /// Written by a plant, if the run has one. The second only under weather.
 pub const EXCURSIONS: &str = "excursions.csv";
+/// Likewise, if the records were wrong. It has what their errors do not explain of the excursions at the setpoints.
+pub const UNEXPLAINED: &str = "unexplained.csv";
 /// See [`EXCURSIONS`].
 pub const COMPARISON: &str = "comparison.csv";
 /// The forecasts that the controllers were given, in a run where those were not the case's own.
@@ -111,7 +113,7 @@ impl Files {
         ];
         let optional = tables
             .into_iter()
-            .chain([ENVELOPES.0, KEPT.0, ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED, SUMMARY])
+            .chain([ENVELOPES.0, KEPT.0, ALLOWANCES, COMPARISON, EXCURSIONS, UNEXPLAINED, ISSUED, SUMMARY])
             .chain(crate::physics::FILES);
         optional.map(|name| folder.join(name)).filter(|path| path.exists()).try_for_each(fs::remove_file)?;
         let has_curves = network.has_curves();
@@ -323,6 +325,7 @@ pub(crate) fn read_excursions(
         "voltage_bus",
         "current_bus",
     ];
+    let name = if folder.join(UNEXPLAINED).exists() { UNEXPLAINED } else { EXCURSIONS };
     let excess = |cell: Cell| if cell.text()? == "inf" { Ok(f64::INFINITY) } else { cell.number() };
     let read =
         |[start, duration, source, session, stage, voltage, current, voltage_bus, current_bus]: [Cell; 9]| {
@@ -341,9 +344,9 @@ pub(crate) fn read_excursions(
                     current_bus.optional(Cell::integer)?.map(BusId),
                 ],
             };
-            take(row).map_err(|problem| InputError::in_row(&folder.join(EXCURSIONS), start.row(), problem))
+            take(row).map_err(|problem| InputError::in_row(&folder.join(name), start.row(), problem))
         };
-    read_optional(folder, (EXCURSIONS, columns), read).map(drop)
+    read_optional(folder, (name, columns), read).map(drop)
 }
 
 /// Hands each of the other rows to `take`, which may say what is wrong with it.

@@ -30,7 +30,7 @@ pub use allowances::{
 pub use buffers::is_buffer;
 pub use entry::{Entry, What};
 pub use envelopes::{EnvelopeRow, KeptRow};
-pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, SUMMARY, write_machines};
+pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, SUMMARY, UNEXPLAINED, write_machines};
 pub use order::OrderedCap;
 pub use physics::{Period, PhysicsFiles};
 pub use recorder::Recorder;

@@ -60,6 +60,9 @@ fn record_part(
     let real_case = options.weather.map(|_| Weather::real_case(&true_case, options.seed));
     let real_case = real_case.as_ref().unwrap_or(&true_case);
     let mut plant = Plant::new(real_case).with_power_cuts(options.power_cuts(case)?);
+    if options.weather.is_none() {
+        plant = plant.recorded_as(case);
+    }
     let mut weather = options.weather.map(|sky| Weather::new(real_case, sky, options.seed));
     let step = if weather.is_some() { Weather::STEP } else { step_of(&run) };
     let span = options.period * case.sessions().len() as u32;
@@ -110,13 +113,14 @@ fn record_part(
 pub(crate) fn record_in_memory(case: &Case, options: &Options) -> Result<(Record, Summary), Error> {
     let mut observer = Observer::new(case, options, Record::default())?;
     let true_case = options.true_case(case);
-    let mut plant = Plant::new(&true_case).with_power_cuts(options.power_cuts(case)?);
+    let mut plant = Plant::new(&true_case).recorded_as(case).with_power_cuts(options.power_cuts(case)?);
     let (mut run, mut steering) = (Run::boot(case, options, &mut None)?, Steering::new(case.network()));
     while let Some(stretch) = run.next_stretch(step_of(&run), &mut None) {
         play(case, stretch, &mut steering, &mut plant, &mut observer)?;
         run.sense(&mut plant);
     }
-    let excursions = plant.finish(run.now().as_secs_f64()).iter().filter_map(Excursion::applied).collect();
+    let all = plant.finish(run.now().as_secs_f64());
+    let excursions = plant.unexplained().unwrap_or(all).iter().filter_map(Excursion::applied).collect();
     let (record, summary) = observer.finish(&run)?;
     Ok((Record { excursions, ..record }, Summary { findings: findings(&mut run), ..summary }))
 }

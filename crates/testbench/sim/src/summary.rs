@@ -80,9 +80,7 @@ impl Summary {
             undatable: Vec::new(),
             best_effort: options.policy == Policy::BestEffort,
             strict: options.policy == Policy::Strict,
-            disturbed: options.weather.is_some()
-                || options.meters == Meters::Erratic
-                || !options.wrong_records.is_empty(),
+            disturbed: options.weather.is_some() || options.meters == Meters::Erratic,
             faults: options.faults != Faults::None,
             fault_times: Some(self.fault_times.clone()).filter(|_| options.faults != Faults::None),
             min_delay_s: options.min_delay().as_secs_f64(),

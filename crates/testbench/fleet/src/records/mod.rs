@@ -89,9 +89,16 @@ impl Logbooks {
 
     /// Writes their record into the folder `out`, with the first forecast at time 0.
     pub fn merge(self, case: &Case, out: &Path) -> Result<Totals> {
+        self.merge_around(case, case, out)
+    }
+
+    /// The same, if the plant was the `real` network.
+    pub(crate) fn merge_around(self, real: &Case, case: &Case, out: &Path) -> Result<Totals> {
         let timed = from_first_forecast(in_order(self.incarnations));
-        let (plant, written) =
-            rayon::join(|| run_plant(case, self.cuts, &timed), || write_record(case, &timed, out));
+        let (plant, written) = rayon::join(
+            || run_plant(Plant::new(real).recorded_as(case).with_power_cuts(self.cuts), case, &timed),
+            || write_record(case, &timed, out),
+        );
         let end_s = timed
             .iter()
             .rfind(|(_, what)| !matches!(what, Happening::Used(..)))
@@ -180,9 +187,8 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
 }
 
 /// The conditions of a session begin when its first forecast arrives anywhere.
-fn run_plant<'a>(case: &'a Case, cuts: Vec<PowerCut>, timed: &[(f64, Happening)]) -> Plant<'a> {
-    let (network, mut plant, mut newest) =
-        (case.network(), Plant::new(case).with_power_cuts(cuts), Default::default());
+fn run_plant<'a>(mut plant: Plant<'a>, case: &Case, timed: &[(f64, Happening)]) -> Plant<'a> {
+    let (network, mut newest) = (case.network(), Default::default());
     for &(time_s, ref happening) in timed {
         match happening {
             Happening::Reported(bus, event) => {

@@ -103,8 +103,9 @@ impl<'a> Run<'a> {
         let runtime = Builder::new_multi_thread().worker_threads(BENCH_THREADS).enable_all().build()?;
         let summary = runtime.block_on(self.orchestrate(&dir, say));
         drop(runtime);
-        let plant = Logbooks::read(std::slice::from_ref(&dir))
-            .and_then(|all| all.with_power_cuts(self.options.power_cuts(case)?).merge(&self.true_case, out));
+        let plant = Logbooks::read(std::slice::from_ref(&dir)).and_then(|all| {
+            all.with_power_cuts(self.options.power_cuts(case)?).merge_around(&self.true_case, case, out)
+        });
         self.options.write_into(case, out)?;
         let summary = summary.and_then(|summary| Ok(Summary { plant: plant?, ..summary }))?;
         let mut allowances = allowances(&self.division, &self.options, &self.scheduled_faults);
