@@ -14,6 +14,7 @@ use std::time::Duration;
 pub(crate) const OVERLOAD_LANE: Lane = 4;
 
 /// With a lower power factor than this, shedding all of a line's real power would take less than a seventh off its current.
+/// It then sheds only if that would end its overload.
 const LEAST_REAL_SHARE: f64 = 0.5;
 
 /// A line falls silent when it has had this share of room for so long.
@@ -90,8 +91,11 @@ impl Overloads {
         let reading = meter.reading(site, now);
         for (direction, is_import) in self.directions.iter_mut().zip([false, true]) {
             let phases = reading.into_iter().flat_map(Measurement::each_phase);
-            let real = phases
-                .filter(|it| (it.p > 0.0) == is_import && it.p.abs() > LEAST_REAL_SHARE * it.v_pu * it.i_pu);
+            let real = phases.filter(|it| {
+                let real_pu = it.p.abs() / it.v_pu;
+                let is_curable = level_pu.is_some_and(|level_pu| it.i_pu < level_pu.hypot(real_pu));
+                (it.p > 0.0) == is_import && (real_pu > LEAST_REAL_SHARE * it.i_pu || is_curable)
+            });
             let shares = real.filter_map(|phase| Some(phase.i_pu / level_pu? - 1.0));
             direction.measure(shares.fold(-1.0, f64::max), is_import, now);
         }

@@ -98,7 +98,7 @@ fn an_overload_by_import_sheds_loads_and_no_sun() {
 fn an_overload_that_is_reactive_absurd_frozen_or_old_sheds_nothing() {
     let case = congested();
     let (mut rig, overloaded) = (Rig::new(&case), scaled(1.1));
-    assert_eq!(rig.run(5, |exact, noise| overloaded(Measurement { p: exact.p / 3.0, ..exact }, noise)), 0);
+    assert_eq!(rig.run(5, |exact, noise| overloaded(Measurement { p: exact.p / 6.0, ..exact }, noise)), 0);
     assert_eq!(rig.run(5, |exact, noise| scaled(1e4)(exact, noise)), 0);
     let collapsed = |exact: Measurement| Measurement { v_pu: 0.4, p: exact.p / 2.0, ..exact };
     assert_eq!(rig.run(5, |exact, noise| overloaded(collapsed(exact), noise)), 0);
@@ -106,6 +106,15 @@ fn an_overload_that_is_reactive_absurd_frozen_or_old_sheds_nothing() {
     assert_eq!(rig.run(40, |exact, _| overloaded(exact, 0.0)), 0);
     assert!(rig.run(5, &overloaded) > 3);
     assert_eq!(rig.run(40, |_, _| None), 0);
+}
+
+#[test]
+fn a_mostly_reactive_overload_sheds_if_that_can_end_it() {
+    let (case, overloaded) = (congested(), scaled(1.1));
+    assert!(
+        Rig::new(&case).run(5, |exact, noise| overloaded(Measurement { p: exact.p / 3.0, ..exact }, noise))
+            > 3
+    );
 }
 
 #[test]
