@@ -15,10 +15,10 @@ from pathlib import Path
 import pytest
 from csip.fleet import BATTERY, FALLBACK_W, SOLAR, Fleet, free_port, wait_for
 
-FIXED_VAR, MAX_LIM_W, TARGET_VAR, TARGET_W = 1 << 6, 1 << 20, 1 << 21, 1 << 22
+FIXED_VAR, MAX_LIM_W, TARGET_VAR, TARGET_W, VOLT_VAR = 1 << 6, 1 << 20, 1 << 21, 1 << 22, 1 << 23
 MAKES = {
-    SOLAR: {"rating_w": 10_000, "sun_w": 9_000, "modes": MAX_LIM_W | FIXED_VAR},
-    BATTERY: {"rating_w": 5_000, "sun_w": 0, "modes": TARGET_W | TARGET_VAR},
+    SOLAR: {"rating_w": 10_000, "sun_w": 9_000, "modes": MAX_LIM_W | FIXED_VAR | VOLT_VAR},
+    BATTERY: {"rating_w": 5_000, "sun_w": 0, "modes": TARGET_W | TARGET_VAR | VOLT_VAR},
 }
 
 
@@ -85,6 +85,28 @@ def test_clients_that_we_did_not_write_follow_sessions_through_a_reload_and_a_ta
             changes = itertools.pairwise(told(fleet, device))
             let_go_s = max(after["at_s"] for before, after in changes if before["w"] == first[device]["w"])
             assert let_go_s < second[neighbour]["at_s"], "adjacent buses have applied different sessions"
+
+
+def test_such_clients_get_each_session_s_curves_also_from_a_standby(program, tmp_path):
+    def check_curves():
+        for device, last in zip((SOLAR, BATTERY), check_setpoints(fleet), strict=True):
+            (_, injected), (low_v, proved), (high_v, same), (_, absorbed) = last["curve"]
+            assert injected > proved == same > absorbed and 100 < low_v < high_v < 106, device
+
+    with Fleet(program, tmp_path, has_standbys=True, control="curve") as fleet:
+        for device in (SOLAR, BATTERY):
+            start_client(fleet, device)
+        wait_for(lambda: [device["problem"] for device in fleet.status("devices") if device["step_kw"]] == [None] * 2)
+        fleet.publish(1, sun_kw=9)
+        wait_for(lambda: follows(fleet, 1))
+        wait_for(lambda: [device["v_pu"] for device in fleet.status("devices")] == [1, 1])
+        check_curves()
+        fleet.nodes[-1].kill()
+        wait_for(lambda: follows(fleet, 1))
+        fleet.publish(2, sun_kw=8)
+        wait_for(lambda: follows(fleet, 2))
+        wait_for(lambda: [device["v_pu"] for device in fleet.status("devices")] == [1, 1])
+        check_curves()
 
 
 def test_a_stranger_or_a_bad_request_is_refused_and_learns_nothing(program, tmp_path):

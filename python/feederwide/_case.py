@@ -221,6 +221,8 @@ class Case:
         # For what these two gain and when to give them, see `Options::wrong_records` of the simulator, and journal/correcting-the-model.md.
         wrong_records: Sequence[str] = (),
         bad_sensor: str | None = None,
+        # For its gain and when to give it, see `DeviceOptions::poll` of the simulator, and journal/polling-clients.md.
+        poll_s: int | None = None,
         threads: int | None = None,
         progress: bool | None = None,
     ) -> Record:
@@ -239,10 +241,11 @@ class Case:
             weather: "broken", "fronts", "dull" or "clear": runs the plant under such clouds, and fills `Record.comparison`.
             wrong_records: How the true network differs from the case: any of "tap", "phase", "impedance", "source" and "load".
             bad_sensor: One device's sensor is "lost", "late", "stuck", "scaled", "reversed", "other_phase" or "other_house".
+            poll_s: The devices speak IEEE 2030.5, with clients that poll and post their readings this often.
             threads: By default, one for each core.
             progress: Whether to show a progress bar. By default, terminals and notebooks get one.
         """
-        settings = in_range(links=links, layout=layout, seed=seed, period_s=period_s, faults=faults, machines=machines, failover=failover, policy=policy)
+        settings = in_range(links=links, layout=layout, seed=seed, period_s=period_s, faults=faults, machines=machines, failover=failover, policy=policy, poll_s=poll_s)
         settings |= {"wrong_records": [wrong_records] if isinstance(wrong_records, str) else list(wrong_records), "bad_sensor": bad_sensor}
         checked, folder = self._checked(), RecordFolder(out)
         with long_work("simulating", threads, progress) as job:
@@ -279,6 +282,7 @@ def in_range(**settings: Any) -> dict[str, Any]:
     require("seed", settings.get("seed"), 0)
     require("period_s", settings.get("period_s"), 0.01, 86_400)
     require("machines", settings.get("machines"), 1)
+    require("poll_s", settings.get("poll_s"), 1, 900)
     return settings
 
 

@@ -61,7 +61,7 @@ class Authority:
 class Fleet(contextlib.ExitStack):
     """Its last host is the home of both devices. Whichever host runs them listens at `url`."""
 
-    def __init__(self, program, folder, has_standbys):
+    def __init__(self, program, folder, has_standbys, control=""):
         super().__init__()
         self.program, self.folder, self.authority, self.port = program, folder, Authority(folder), free_port()
         self.url = f"https://127.0.0.1:{self.port}"
@@ -70,8 +70,8 @@ class Fleet(contextlib.ExitStack):
         (folder / "case").mkdir()
         self.write("hosts.txt", *(f"{host} {buses}" for host, buses in self.hosts.items()))
         self.write("case/buses.csv", "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu", "0,,,,,1.03,1.03", *(f"{n + 1},{n},1,0.3,,0.9,1.05" for n in range(5)))
-        self.write("case/devices.csv", "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw",
-                   f"0,5,solar,10,,-15,5000,9000,{FALLBACK_W / 1000}", "1,4,battery,5,,60,30000,30000,")
+        self.write("case/devices.csv", "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw,control",
+                   f"0,5,solar,10,,-15,5000,9000,{FALLBACK_W / 1000},{control}", f"1,4,battery,5,,60,30000,30000,,{control}")
         self.write("case/sessions.csv", "session,energy_price,loss_price", "1,60,120")
         self.write_forecast("case/forecast.csv", 1, 9)
         rows = (f"{device},{5 - device},csip,{lfdi.lower()},127.0.0.1:{self.port},,30,2" for device, lfdi in enumerate(self.lfdis))

@@ -29,6 +29,11 @@ class Inverter(BaseConnector):
     async def update_const_q(self, params):
         self.take("var", params["const_q_pct"] * self.rating_w / 100 if params.get("const_q_mode_enable") else None)
 
+    async def update_qv(self, params):
+        if params.get("qv_mode_enable"):
+            self.told["curve"] = list(zip(params["qv_curve_v_pts"], params["qv_curve_q_pts"]))
+        self.take("var", params["qv_curve_q_pts"][1] * self.rating_w / 100 if params.get("qv_mode_enable") else None)
+
     async def fetch_monitoring(self):
         told_w = self.sun_w if self.told["w"] is None else self.told["w"]
         return {"W": min(told_w, self.sun_w or self.rating_w), "Var": self.told["var"] or 0, "V": 230, "Hz": 50}

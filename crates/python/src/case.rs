@@ -200,6 +200,10 @@ fn options(settings: &Bound<PyDict>) -> PyResult<Options> {
             "seed" => options.seed = value.extract()?,
             "period_s" => options.period = Duration::from_secs_f64(value.extract()?),
             "faults" => options.faults = faults(value.extract()?)?,
+            "poll_s" => value
+                .extract::<Option<u64>>()?
+                .into_iter()
+                .for_each(|poll_s| options.devices.set_poll(Duration::from_secs(poll_s))),
             "machines" => options.machines = value.extract()?,
             "failover" => options.failover = value.extract()?,
             "wrong_records" => {

@@ -480,11 +480,12 @@ impl EndDevice {
     fn reading(&self, dialect: Dialect, fallback_mw: f64, now: Now) -> Reading {
         let Self { schedule, holder, .. } = self;
         let followed = schedule.followed(now).filter(|offer| offer.purpose != Purpose::Cover);
-        let Power { p, q } = followed.map(|offer| offer.power).unwrap_or_default();
+        let p = followed.map_or(0.0, |offer| offer.power.p);
+        let curve = followed.map_or(Curve::flat(0.0), |offer| dialect.resolution().round_ends(offer.curve()));
         let contents = Contents {
             holder: *holder,
             lasts: Some(self.lasts()),
-            values: Values { p, curve: dialect.reactive.map(|_| Curve::flat(q)) },
+            values: Values { p, curve: dialect.reactive.and(Some(curve)) },
             is_in_force: schedule.may_hold(now),
             is_whole: followed.is_some(),
             ..Contents::default()
@@ -513,7 +514,7 @@ impl EndDevice {
             rests_idle: !is_solar && cap_mw.is_some(),
             owes_fallback: self.is_default_in_doubt || self.fetched_default_mw != Some(self.default_mw),
             held_mw: schedule.followed(now).map(|offer| offer.power.p).or_else(by_default),
-            has_unfetched_renewal: matches!(self.handover, Handover::Done) && schedule.has_unsent(),
+            has_unfetched_renewal: matches!(self.handover, Handover::Done) && schedule.unsent().is_some(),
             unconfirmed_mw: schedule.unconfirmed(now).map(|offer| offer.power.p).collect(),
             may_follow_session: schedule.may_follow_session(now),
             terminals: measured.map(|(terminals, _)| plausible(terminals, &self.setup.device)),
@@ -523,6 +524,7 @@ impl EndDevice {
             reading_time: self.attendance.lateness().unwrap_or_default(),
             ramp_time: self.nameplate.ramp_time(&self.setup.device),
             is_polled: true,
+            poll: self.setup.poll_rate(),
             pending: if let Handover::Pending { change, .. } = self.handover { Some(change) } else { None },
             memo: Some(self.memo(now.instant)),
             ..Reading::default()
@@ -538,6 +540,11 @@ impl EndDevice {
         self.fetched_default_mw = self.sent_default_mw;
         self.limiting.note_poll();
         self.review(self.time(now));
+        self.first_answer_at(now)
+    }
+
+    /// Its curves wait likewise, since it may fetch those first.
+    pub(crate) fn first_answer_at(&mut self, now: Instant) -> Instant {
         let is_known = self.dialect().is_ok() || self.setup.device.is_connection();
         *self.answers_from.get_or_insert(if is_known { now + SUPERVISOR_TIME } else { now })
     }
@@ -590,7 +597,9 @@ impl EndDevice {
 
     /// Takes the client's new ratings. Its controls are cancelled if they would now mean something else.
     pub(crate) fn set_nameplate(&mut self, nameplate: Nameplate, now: Instant) {
-        let scales = |this: &Self| this.dialect().ok().map(|dialect| (dialect.real, dialect.reactive));
+        let scales = |this: &Self| {
+            this.dialect().ok().map(|dialect| (dialect.real, dialect.reactive, dialect.has_curves))
+        };
         let (before, written) = (scales(self), self.real_scale());
         self.nameplate = nameplate;
         self.owners_gradient =
@@ -606,6 +615,11 @@ impl EndDevice {
     pub fn take_ideal_nameplate(&mut self, now: Instant) {
         self.set_nameplate(Nameplate::ideal(&self.setup.device), now);
     }
+
+    /// For such a client: it posts what its device measures now.
+    pub fn take_ideal_reading(&mut self, terminals: Terminals, now: Instant) {
+        self.mirrors.take_ideal(terminals, self.time(now));
+    }
 }
 
 /// Sessions allow for what a device is measured to do, so an absurd reading would fail them for its whole tree.
@@ -619,7 +633,7 @@ fn plausible(terminals: Terminals, device: &Device) -> Terminals {
 fn expressed(setpoint: Setpoint, shed_mw: Option<f64>, dialect: Dialect) -> Result<Power, Cause> {
     let power = Power { p: shed_mw.unwrap_or(setpoint.told_p()), q: setpoint.q };
     let fits = |scale: Scale, value| scale.levels().count(value).is_some();
-    let is_expressible = setpoint.slope == 0.0
+    let is_expressible = (setpoint.slope == 0.0 || dialect.has_curves)
         && fits(dialect.real, power.p)
         && dialect.reactive.is_none_or(|it| fits(it, power.q));
     is_expressible

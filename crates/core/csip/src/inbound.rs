@@ -150,6 +150,8 @@ pub(crate) struct Settings {
     pub set_max_var: Option<Quantity>,
     pub set_max_var_neg: Option<Quantity>,
     pub set_v_nom: Option<Quantity>,
+    pub set_v_ref: Option<Quantity>,
+    pub set_v_ref_ofs: Option<Quantity>,
     pub set_max_charge_rate_v_a: Option<Quantity>,
     pub set_max_discharge_rate_v_a: Option<Quantity>,
     pub set_min_p_f_over_excited: Option<Quantity>,
@@ -221,6 +223,24 @@ pub(crate) struct UsagePoint {
     pub meters: Vec<MeterReading>,
     #[serde(skip_deserializing)]
     pub post_rate: u32,
+}
+
+impl UsagePoint {
+    /// One with these roles, that no client has described.
+    pub fn with_roles(role_flags: Bits) -> Self {
+        let (href, service_category_kind, status, lfdi, meters, post_rate) = Default::default();
+        Self {
+            namespace: namespace(),
+            href,
+            mrid: Mrid(0),
+            role_flags,
+            service_category_kind,
+            status,
+            lfdi,
+            meters,
+            post_rate,
+        }
+    }
 }
 
 pub(crate) fn namespace() -> &'static str {

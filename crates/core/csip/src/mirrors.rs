@@ -5,8 +5,8 @@
 //!
 //! A device's export is *forward* in the standard's edition of 2023. In that of 2018, on which CSIP-AUS rests, it is *reverse*.
 
-use crate::inbound::{MeterReading, Mrid, ReadingType, Sample, UsagePoint};
-use crate::nameplate::W_PER_MW;
+use crate::inbound::{Bits, MeterReading, Mrid, ReadingType, Sample, UsagePoint};
+use crate::nameplate::{IDEAL_V, W_PER_MW};
 use crate::refusal::Refusal;
 use crate::schedule::seconds;
 use feederwide_host::Now;
@@ -139,6 +139,22 @@ impl Mirrors {
         meters.into_iter().try_for_each(|meter| mirror.take(meter, now))?;
         self.0.insert(mirror.point.mrid, mirror);
         Ok(())
+    }
+
+    /// The same for a simulated client, which has one mirror.
+    pub fn take_ideal(&mut self, Terminals { power, v_pu }: Terminals, now: Now) {
+        let values = [
+            (WATTS, power.p * W_PER_MW),
+            (VARS, power.q * W_PER_MW),
+            (VOLTS, v_pu.unwrap_or(f64::NAN) * IDEAL_V),
+        ];
+        let latest = values.into_iter().filter(|(_, value)| value.is_finite()).map(|(uom, value)| {
+            let mut kind = ReadingType::default();
+            (kind.uom, kind.flow_direction) = (uom, NET);
+            (Mrid(uom.into()), Latest { kind, value, since_s: seconds(now), posted_at: now.instant })
+        });
+        let point = UsagePoint::with_roles(Bits(OF_DEVICE));
+        self.0.insert(point.mrid, Mirror { point, latest: latest.collect(), shown_export: None });
     }
 
     pub fn remove(&mut self, mirror: Mrid) -> bool {

@@ -10,6 +10,9 @@ use std::time::Duration;
 
 pub(crate) const W_PER_MW: f64 = 1e6;
 
+/// The nominal voltage of a simulated client.
+pub(crate) const IDEAL_V: f64 = 230.0;
+
 /// Shares are in hundredths of a per cent.
 const WHOLE: f64 = 10_000.0;
 
@@ -73,9 +76,13 @@ impl From<Capabilities> for Ratings {
 
 impl From<Settings> for Ratings {
     fn from(set: Settings) -> Self {
+        // A curve's voltages are shares of that reference, and its readings are taken as shares of the nominal voltage.
+        let has_other_reference = set.set_v_ref.is_some_and(|own| Some(size(own)) != set.set_v_nom.map(size))
+            || set.set_v_ref_ofs.is_some_and(|offset| size(offset) > 0.0);
+        let usable = has_other_reference.then_some(!Modes::OpModVoltVar.bits());
         Self {
             gradient: set.set_grad_w.unwrap_or(0),
-            modes: set.modes_enabled.map(|modes| modes.0),
+            modes: set.modes_enabled.map(|modes| modes.0 & usable.unwrap_or(!0)).or(usable),
             australian_modes: set.doe_modes_enabled.map(|modes| modes.0),
             max_w: size(set.set_max_w),
             charge_w: set.set_max_charge_rate_w.map(size),
@@ -149,6 +156,8 @@ impl Scale {
 pub(crate) struct Dialect {
     pub real: Scale,
     pub reactive: Option<Scale>,
+    /// Whether its reactive power is always given as a volt-var curve.
+    pub has_curves: bool,
     pub capability: Capability,
     cone: Option<Cone>,
     half_circle: Option<HalfCircle>,
@@ -160,7 +169,7 @@ impl Dialect {
         Resolution {
             p: Some(self.real.levels()),
             q: self.reactive.map(Scale::levels),
-            lacks_curves: true,
+            lacks_curves: !self.has_curves,
             capability: self.capability,
             cone: self.cone,
             half_circle: self.half_circle,
@@ -174,6 +183,8 @@ impl Nameplate {
     pub fn ideal(device: &Device) -> Self {
         let max_w = (device.s_max_mva * W_PER_MW).ceil() as f32;
         let all = Ratings { modes: Some(!0), australian_modes: Some(!0), max_w, ..Ratings::default() };
+        let all =
+            Ratings { max_var: device.has_curve().then_some(max_w), nominal_v: Some(IDEAL_V as f32), ..all };
         Self { rated: Some(all), set: Some(all) }
     }
 
@@ -227,10 +238,15 @@ impl Nameplate {
                 "it has neither opModTargetW enabled, nor opModFixedW with both its rates equal to setMaxW",
             )?,
         };
+        let nominal_v = limit(|it| it.nominal_v).filter(|&volts| volts > 0.0).map(f64::from);
+        let share_of_var = Scale::share_of(device, max_var, &[absorbed_var]);
+        let has_curves =
+            device.has_curve() && takes(Modes::OpModVoltVar) && nominal_v.and(share_of_var).is_some();
         let reactive = match device.q_per_p {
             Some(_) => None,
+            None if has_curves => share_of_var,
             None if takes(Modes::OpModTargetVar) => Some(Scale::absolute(device)),
-            None => Scale::share_of(device, max_var, &[absorbed_var]).filter(|_| takes(Modes::OpModFixedVar)),
+            None => share_of_var.filter(|_| takes(Modes::OpModFixedVar)),
         };
 
         let least = |limits: &[Option<f32>]| {
@@ -248,13 +264,12 @@ impl Nameplate {
             q_max: least(&[max_var, no_var]),
             s_max: least(&[limit(|it| it.max_va)]),
         };
-        let nominal_v = limit(|it| it.nominal_v).filter(|&volts| volts > 0.0).map(f64::from);
         // A rate of 0 in VA is that of a client which fills in what it lacks. A bar shows in the rate in W.
         let rates_va = [limit(|it| it.further.rates_va[0]), limit(|it| it.further.rates_va[1])];
         let (capability, half_circle) =
             capability.with_rates(device, rates_va.map(|rate| least(&[rate.filter(|&va| va > 0.0)])));
         let factors = [limit(|it| it.further.least_factors[0]), limit(|it| it.further.least_factors[1])];
         let cone = Cone::of_factors(factors.map(|factor| factor.map(f64::from)));
-        Ok(Dialect { real, reactive, capability, cone, half_circle, nominal_v })
+        Ok(Dialect { real, reactive, has_curves, capability, cone, half_circle, nominal_v })
     }
 }

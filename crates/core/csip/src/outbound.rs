@@ -7,17 +7,18 @@ use crate::nameplate::Scale;
 use crate::refusal::Refusal;
 use crate::subscriptions::{self, Topic};
 use crate::{LONGEST_POLL, Lfdi, Offer};
-use feederwide_model::{DeviceKind, Envelope, Power};
+use feederwide_model::{CURVE_RESPONSE_S, DeviceKind, Envelope};
 use sep2_common::packages::dcap::DeviceCapability;
 use sep2_common::packages::der::{
-    ActivePower, DER, DERControl, DERControlBase, DERControlList, DERList, DERProgram, DERProgramList,
-    DERUnitRefType, DefaultDERControl, FixedVar, ReactivePower,
+    ActivePower, CurveData, DER, DERControl, DERControlBase, DERControlList, DERCurve, DERCurveList,
+    DERCurveType, DERList, DERProgram, DERProgramList, DERUnitRefType, DefaultDERControl, FixedVar,
+    ReactivePower,
 };
 use sep2_common::packages::edev::{EndDevice, EndDeviceList, Registration};
 use sep2_common::packages::fsa::{FunctionSetAssignments, FunctionSetAssignmentsList};
 use sep2_common::packages::identification::{Link, ListLink, ResponseRequired};
 use sep2_common::packages::objects::{Error, ErrorReason, EventStatus, EventStatusType};
-use sep2_common::packages::primitives::{HexBinary160, Int16, Int64, String16, Uint16, Uint32};
+use sep2_common::packages::primitives::{HexBinary160, Int16, Int32, Int64, String16, Uint16, Uint32};
 use sep2_common::packages::pubsub::{Notification, Subscription, SubscriptionList};
 use sep2_common::packages::time::{Time, TimeQuality};
 use sep2_common::packages::types::{
@@ -45,6 +46,7 @@ enum Family {
     Program,
     DefaultControl,
     Control,
+    Curve,
 }
 
 fn mrid(family: Family, number: u64) -> MRIDType {
@@ -121,6 +123,9 @@ pub(crate) struct Resources {
     pub real: Scale,
     pub is_mode_unknown: bool,
     pub reactive: Option<Scale>,
+    /// Whether its case gives the device curves, and whether its client takes them.
+    pub may_have_curves: bool,
+    pub has_curves: bool,
     /// Only a connection has these.
     pub default_limits: Option<Envelope>,
     pub gradient: Option<u16>,
@@ -285,6 +290,9 @@ impl Resources {
             active_der_control_list_link: self.list_link("/derp/1/actderc", self.active().count()),
             default_der_control_link: self.link("/derp/1/dderc"),
             der_control_list_link: self.list_link("/derp/1/derc", self.offers.len()),
+            der_curve_list_link: self
+                .list_link("/derp/1/dc", self.curved().len())
+                .filter(|_| self.may_have_curves),
             primacy: PrimacyType::ContractedPremisesServiceProvider,
             ..Default::default()
         }
@@ -356,7 +364,7 @@ impl Resources {
             interval: DateTimeInterval { start: Int64(offer.start_s), duration },
             der_control_base: match offer.limits() {
                 Some((_, limits)) => DERControlBase { ramp_tms: RAMP_TIME, ..self.limits(limits) },
-                None => self.modes(offer.power),
+                None => self.modes(offer),
             },
             ..Default::default()
         }
@@ -401,9 +409,53 @@ impl Resources {
         modes
     }
 
-    fn modes(&self, power: Power) -> DERControlBase {
+    /// One control for each curve, with the newest first.
+    pub fn curved(&self) -> Vec<Offer> {
+        let mut offers = Vec::from_iter(self.offers.iter().copied().filter(|_| self.has_curves));
+        offers.sort_by_key(|offer| std::cmp::Reverse(offer.curve_id));
+        offers.dedup_by_key(|offer| offer.curve_id);
+        offers
+    }
+
+    pub fn curves(&self, page: Page) -> DERCurveList {
+        let all = self.curved();
+        let der_curve = Vec::from_iter(page.cut(&all).into_iter().map(|offer| self.curve(offer)));
+        DERCurveList {
+            href: self.href("/derp/1/dc"),
+            all: count(all.len()),
+            results: count(der_curve.len()),
+            der_curve,
+        }
+    }
+
+    /// Both its axes are in hundredths of a per cent.
+    pub fn curve(&self, offer: &Offer) -> DERCurve {
+        let mut curve_data = Vec::from_iter(offer.curve().0.map(|corner| CurveData {
+            excitation: None,
+            xvalue: Int32((corner.v_pu * 1e4).round() as i32),
+            yvalue: Int32(self.reactive.map_or(0, |scale| scale.count(corner.q).into())),
+        }));
+        curve_data.dedup();
+        DERCurve {
+            href: self.href(&format!("/derp/1/dc/{}", offer.curve_id)),
+            mrid: mrid(Family::Curve, offer.curve_id),
+            autonomous_v_ref_enable: Some(false),
+            creation_time: Int64((offer.curve_id / 1_000_000).cast_signed()),
+            curve_data,
+            curve_type: DERCurveType::OpModVoltVar,
+            open_loop_tms: Some(Uint16((100.0 * CURVE_RESPONSE_S) as u16)),
+            v_ref: Percent::new(10_000),
+            x_multiplier: Multiplier::Centi,
+            y_multiplier: Multiplier::Centi,
+            y_ref_type: DERUnitRefType::SetMaxVar,
+            ..Default::default()
+        }
+    }
+
+    fn modes(&self, &Offer { power, curve_id, .. }: &Offer) -> DERControlBase {
         let mut modes = DERControlBase { ramp_tms: RAMP_TIME, ..self.real_power(power.p) };
         match self.reactive.map(|scale| (scale, scale.count(power.q))) {
+            _ if self.has_curves => modes.op_mod_volt_var = self.link(&format!("/derp/1/dc/{curve_id}")),
             Some((Scale::Absolute(exponent), steps)) => {
                 modes.op_mod_target_var =
                     Some(ReactivePower { multiplier: multiplier(exponent), value: Int16(steps) })

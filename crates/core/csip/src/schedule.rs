@@ -8,7 +8,7 @@
 
 use feederwide_host::Now;
 use feederwide_model::timings::CLOCK_ERROR;
-use feederwide_model::{DeviceTiming, Envelope, Instant, Power, Session, Setpoint};
+use feederwide_model::{Curve, DeviceTiming, Envelope, Instant, Power, Session, Setpoint};
 use std::time::Duration;
 
 /// A client may report a cancellation just before it tells its inverter.
@@ -29,6 +29,8 @@ pub struct Offer {
     pub purpose: Purpose,
     /// What the device is told. For solar, the real power is a limit.
     pub power: Power,
+    /// The `id` of the first of a run of controls with the same [curve](Self::curve). A renewal thus needs no new one.
+    pub curve_id: u64,
     /// Of two that overlap, the one that was created later holds. Times are seconds since 1970.
     pub created_s: i64,
     /// When it starts.
@@ -37,6 +39,16 @@ pub struct Offer {
     pub end_s: i64,
     /// When it was cancelled.
     pub cancelled_s: Option<i64>,
+}
+
+impl Offer {
+    /// Its reactive power at each voltage.
+    pub fn curve(&self) -> Curve {
+        match self.purpose {
+            Purpose::Setpoint(_, setpoint) => setpoint.curve(),
+            Purpose::Parking | Purpose::Cover | Purpose::Limits(..) => Curve::flat(self.power.q),
+        }
+    }
 }
 
 /// What a control stands for.
@@ -126,13 +138,16 @@ impl Schedule {
 
     /// Publishes a control that lasts until `end_s`, in place of any that the client has not fetched.
     pub fn publish(&mut self, purpose: Purpose, power: Power, end_s: i64, now: Now) {
+        let last = self.controls.last().map(|control| control.offer);
         self.tidy(now.instant);
         self.last_id = now.wall.as_micros().cast_unsigned().max(self.last_id.wrapping_add(1));
         let (id, start_s) = (self.last_id, seconds(now));
         let created_s = start_s.max(self.newest_s + 1);
         let revert = Duration::from_secs((end_s - start_s).try_into().unwrap_or(0));
+        let offer = Offer { id, purpose, power, curve_id: id, created_s, start_s, end_s, cancelled_s: None };
+        let curve_id = last.filter(|last| last.curve() == offer.curve()).map_or(id, |last| last.curve_id);
         self.controls.push(Control {
-            offer: Offer { id, purpose, power, created_s, start_s, end_s, cancelled_s: None },
+            offer: Offer { curve_id, ..offer },
             progress: Progress::Unsent,
             until: now.instant + DeviceTiming { revert, ..DeviceTiming::NONE }.longest_hold(),
         });
@@ -186,8 +201,9 @@ impl Schedule {
         offers
     }
 
-    pub fn has_unsent(&self) -> bool {
-        self.controls.iter().any(|control| control.progress == Progress::Unsent)
+    /// There is one at most.
+    pub fn unsent(&self) -> Option<Offer> {
+        self.controls.iter().find(|control| control.progress == Progress::Unsent).map(|control| control.offer)
     }
 
     pub fn note_sent(&mut self, id: u64) {

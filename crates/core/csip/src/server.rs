@@ -11,7 +11,7 @@ use crate::place::{Kept, Place};
 use crate::refusal::{Refusal, plain};
 use crate::schedule::seconds;
 use crate::subscriptions::{Subscription, Topic};
-use crate::{EndDevice, Lfdi, Notification};
+use crate::{EndDevice, Lfdi, Notification, Offer};
 use feederwide_model::Instant;
 use http::header::{ALLOW, CONTENT_TYPE, LOCATION};
 use http::{Method, Request, Response, StatusCode};
@@ -49,6 +49,8 @@ pub struct Server {
     opened_s: i64,
     /// The first request for a default control that is withheld waits until then.
     refuses_default_from: Option<Instant>,
+    /// The newest curve when the client last began to fetch their list, and that time.
+    listed_curve: Option<(Option<u64>, Instant)>,
 }
 
 impl Server {
@@ -62,6 +64,7 @@ impl Server {
             subscriptions: BTreeMap::new(),
             opened_s,
             refuses_default_from: None,
+            listed_curve: None,
         }
     }
 
@@ -94,6 +97,7 @@ impl Server {
     pub fn answer_at<B>(&mut self, request: &Request<B>, now: Instant) -> Instant {
         match Place::at(request.uri().path(), self.lfdi).filter(|_| request.method() == Method::GET) {
             Some(Place::Topic(Topic::Controls)) => self.device.answer_at(now),
+            Some(Place::Curves) => self.device.first_answer_at(now),
             Some(Place::Topic(Topic::DefaultControl)) if self.device.withholds_default(now) => {
                 now.max(*self.refuses_default_from.get_or_insert(now + SUPERVISOR_TIME))
             }
@@ -139,6 +143,8 @@ impl Server {
             real: device.real_scale(),
             is_mode_unknown: device.dialect().is_err(),
             reactive: device.dialect().ok().and_then(|dialect| dialect.reactive),
+            may_have_curves: device.setup.device.has_curve(),
+            has_curves: device.dialect().is_ok_and(|dialect| dialect.has_curves),
             default_limits: device.default_limits(),
             gradient: device.gradient(),
             poll_s: device.setup.poll_rate().as_secs() as u32,
@@ -160,8 +166,20 @@ impl Server {
         self.resources(now).default_control(cap_mw)
     }
 
+    /// A client may fetch its curves before its controls, and then follow a control without one that has come in between. So
+    /// that control waits for its next poll.
+    fn has_just_missed_curve(&self, offer: &Offer, now: Instant) -> bool {
+        self.device.schedule.unsent() == Some(*offer)
+            && self
+                .listed_curve
+                .is_some_and(|(newest, at)| now < at + SUPERVISOR_TIME && newest < Some(offer.curve_id))
+    }
+
     fn read(&mut self, place: Place, page: Page, now: Instant) -> Result<Reply, Refusal> {
-        let all = self.resources(now);
+        let mut all = self.resources(now);
+        if matches!(place, Place::Topic(Topic::Controls) | Place::ActiveControls) && all.has_curves {
+            all.offers.retain(|offer| !self.has_just_missed_curve(offer, now));
+        }
         let document = match place {
             Place::Capability => Some(all.capability_xml()),
             Place::Time => Some(xml(&all.time())),
@@ -177,7 +195,19 @@ impl Server {
                 return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, why));
             }
             Place::Topic(Topic::DefaultControl) => Some(xml(&self.default_control(now))),
-            Place::Topic(Topic::Controls) => Some(xml(&self.controls(page, now))),
+            Place::Topic(Topic::Controls) => {
+                let wanted = page.cut(&all.offers);
+                Some(xml(&all.controls(&self.device.fetch_controls(|_, it| wanted.contains(&it), now))))
+            }
+            Place::Curves => {
+                if page.contains(0) {
+                    self.listed_curve = Some((all.curved().first().map(|offer| offer.curve_id), now));
+                }
+                Some(xml(&all.curves(page)))
+            }
+            Place::Curve(id) => {
+                all.curved().iter().find(|it| it.curve_id == id).map(|it| xml(&all.curve(it)))
+            }
             Place::ActiveControls => {
                 let wanted = page.cut(all.active());
                 Some(xml(&all.active_controls(&self.device.fetch_controls(|_, it| wanted.contains(it), now))))

@@ -170,6 +170,9 @@ pub struct Reading {
     /// Whether the device fetches its orders from the driver. A reading then costs nothing, and no other host sees the claim.
     #[serde(default)]
     pub is_polled: bool,
+    /// How often such a device is asked to fetch them, and to post what it measures.
+    #[serde(default)]
+    pub poll: Duration,
     /// The change that such a device has yet to fetch or to confirm. Meanwhile the contents are in force, with the old values.
     #[serde(default)]
     pub pending: Option<Change>,

@@ -13,6 +13,8 @@
 //! devices' ratings to the line's, so `DELAY_GAIN` allows that ratio to be about three. The result is written only together
 //! with a setpoint or into one that is in force, so a release ends it too.
 //!
+//! A client that polls adds that time to the delay. Its power moves once for each poll, as soon as it has posted a voltage.
+//!
 //! No voltage counts that the proved point may have, so that point stays an equilibrium. Sun beyond that point is shed
 //! outright. Any more is shed along a droop, so that neighbours share it, and so that a meter's error costs little.
 //! A margin allows for that error already, and then the droop is steeper.
@@ -70,6 +72,11 @@ pub(crate) struct Shedding {
     last: Option<(f64, f64)>,
     /// How far its whole rating moves its voltage, together with all that moves alike.
     reach_pu: f64,
+    /// That of a client, or else 0.
+    pub poll: Duration,
+    /// When a client's power last moved, and when it last had a voltage.
+    moved_at: Instant,
+    measured_at: Option<Instant>,
 }
 
 impl Shedding {
@@ -105,25 +112,36 @@ impl Shedding {
         let Some(rating_mw) = self.rating_mw else { return };
         let farthest_mw = self.farthest_mw(told, able, rating_mw);
         let excess_pu = measured.and_then(|at| self.excess_pu(told, at));
-        self.is_watched = excess_pu > Some(-WATCH_PU) && self.gives_way(told.told_p(), farthest_mw);
+        // A client has none from each change of its control until its next post.
+        self.measured_at = excess_pu.and(Some(now)).or(self.measured_at);
+        let awaits_post = excess_pu.is_none() && self.measured_at.is_some_and(|at| now < at + 2 * self.poll);
+        if !awaits_post {
+            self.is_watched = excess_pu > Some(-WATCH_PU) && self.gives_way(told.told_p(), farthest_mw);
+        }
         if self.due(now).is_none_or(|due| now < due) {
             return;
         }
-        let elapsed = self.shed_mw.map_or(METER_INTERVAL, |_| LONGEST_STEP.min(now - self.stepped_at));
+        if awaits_post || now < self.moved_at + self.poll {
+            (self.has_news, self.stepped_at) = (false, now);
+            return;
+        }
+        let elapsed =
+            self.shed_mw.map_or(METER_INTERVAL, |_| LONGEST_STEP.min(now - self.stepped_at)).max(self.poll);
+        let lag = METER_INTERVAL.max(self.poll);
+        let rate = |age: Duration| FASTEST_RATE.min(DELAY_GAIN / (age + lag).as_secs_f64());
         let held_mw = self.power(told.told_p(), None).unwrap_or(told.told_p());
         let output_mw = measured.map(|at| at.power.p).filter(|&mw| !self.is_load && mw >= 0.0);
         let binding_mw = output_mw.map_or(held_mw, |mw| held_mw.min(mw + HEADROOM_SHARE * rating_mw));
 
-        let for_lines = self.fresh(now).map_or(-Overload::MOST_ROOM * FASTEST_RATE, |news| {
-            news.share
-                * FASTEST_RATE.min(DELAY_GAIN / (now - news.measured_at + METER_INTERVAL).as_secs_f64())
-        });
+        let for_lines = self
+            .fresh(now)
+            .map_or(-Overload::MOST_ROOM * FASTEST_RATE, |news| news.share * rate(now - news.measured_at));
         let span_pu = DROOP_PU - (DROOP_PU - ROOM_PU) * self.room_pu(told) / ROOM_PU;
         let droop_pu = span_pu * (self.sign() * (binding_mw - told.p)).max(0.0) / rating_mw;
         self.note_slope(measured.filter(|_| excess_pu.is_some()), rating_mw);
         let for_voltage = excess_pu.map(|excess_pu| {
             let to_bound = (excess_pu - droop_pu) / (self.reach_pu + span_pu) / elapsed.as_secs_f64();
-            (FASTEST_RATE * (excess_pu - droop_pu) / OVERLOAD_PU).max(to_bound.min(0.0))
+            (rate(Duration::ZERO) * (excess_pu - droop_pu) / OVERLOAD_PU).max(to_bound.min(0.0))
         });
         let speed = for_voltage.into_iter().fold(for_lines, f64::max);
 
@@ -131,6 +149,9 @@ impl Shedding {
         let to_mw = from_mw + self.sign() * speed * elapsed.as_secs_f64() * rating_mw;
         self.shed_mw = Some(if self.gives_way(farthest_mw, to_mw) { farthest_mw } else { to_mw });
         (self.shed_mw, self.has_news, self.stepped_at) = (self.power(told.told_p(), None), false, now);
+        if self.shed_mw.unwrap_or(told.told_p()) != held_mw {
+            self.moved_at = now;
+        }
     }
 
     fn note_slope(&mut self, measured: Option<Terminals>, rating_mw: f64) {
@@ -222,6 +243,29 @@ mod tests {
         for reach_pu in [0.1, 0.2, 0.3, 0.4, 0.6] {
             let excess_pu = lasting_excess_pu(reach_pu);
             assert!(excess_pu < tolerance::VOLTAGE_PU, "it swings by {excess_pu} for {reach_pu}");
+        }
+    }
+
+    /// It takes each new power at its next poll, and posts midway between two.
+    #[test]
+    fn a_client_that_polls_settles_there_too() {
+        let device =
+            Device { control: ControlMode::Curve, ..Device::new(DeviceId(0), DeviceKind::Solar, 1.0) };
+        let leeway = Some(Leeway { most_mw: 1.0, proved_pu: [0.95, 1.05] });
+        let mut shedding = Shedding { leeway, poll: 5 * LONGEST_STEP, ..Shedding::new(&device) };
+        let (told, mut p, mut posted) =
+            (Setpoint { cap: Some(0.7), ..Power { p: 0.5, q: 0.0 }.into() }, 0.7, None);
+        for step in 1..120 {
+            let wanted = shedding.power(0.7, None).unwrap_or(0.7);
+            if step % 5 == 0 && std::mem::replace(&mut p, wanted) != wanted {
+                posted = None;
+            }
+            let excess_pu = 0.08 * (p - 0.5);
+            if step % 5 == 2 {
+                posted = Some(Terminals { power: Power { p, q: 0.0 }, v_pu: Some(1.05 + excess_pu) });
+            }
+            shedding.step(told, Capability::default(), posted, Instant::default() + step * LONGEST_STEP);
+            assert!(step < 30 || excess_pu.abs() < tolerance::VOLTAGE_PU, "{excess_pu} at step {step}");
         }
     }
 

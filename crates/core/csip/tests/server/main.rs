@@ -1,6 +1,7 @@
 //! A supervisor and a server in virtual time, with a client that is played in XML.
 
 mod changeover;
+mod curves;
 mod limits;
 mod orders;
 mod ramps;

@@ -98,6 +98,7 @@ impl DeviceVisits {
         if let Some(setpoint) = self.goal().to_shed(&self.device) {
             // Only the first reading of a visit moves the cap, so that every visit ends.
             if change.is_none() {
+                self.shedding.poll = reading.poll;
                 self.shedding.step(setpoint, self.counted_on().capability, reading.terminals, turn.now);
             }
         }

@@ -10,7 +10,7 @@ use crate::engine::{EventQueue, Input};
 use crate::log::HostEvent;
 use feederwide_csip::{EndDevice, Offer, Purpose, Report, Setup, UNVISITED};
 use feederwide_host::Asker;
-use feederwide_model::{DeviceId, Envelope, HostId, Instant};
+use feederwide_model::{DeviceId, Envelope, HostId, Instant, Terminals};
 use feederwide_plant::Registers;
 use feederwide_supervisor::{Change, Claim, Failure, Request};
 use rand::Rng;
@@ -29,6 +29,9 @@ pub(crate) enum Exchange {
     /// Its control may have ended.
     Ended,
     Reports(Vec<(u64, Report)>),
+    /// It is time for the client to post what its device measures to that host. It does so midway between two polls.
+    PostDue(HostId),
+    Post(Terminals),
 }
 
 /// A process's driver of each device, and until when that serves its client.
@@ -178,6 +181,10 @@ impl Machine {
                 registers.default_mw = default_mw;
                 let take = |offer: Offer| Some((offer.id, client.take(offer, time_s, registers, queue.now)?));
                 let reports = offers.into_iter().filter_map(take).collect();
+                let has_sensor = registers.terminals.is_some_and(|own| own.v_pu.is_some());
+                if let Some(poll) = self.poll_of(device).filter(|_| has_sensor) {
+                    queue.schedule(queue.now + poll / 2, input(Exchange::PostDue(host)));
+                }
                 self.clients.insert(device, client);
                 self.note_device_changes(self.place_of(bus), queue);
                 self.reach(host, input(Exchange::Reports(reports)), Duration::ZERO, queue);
@@ -196,7 +203,14 @@ impl Machine {
             (Exchange::Reports(reports), Some((server, _))) => {
                 reports.into_iter().for_each(|(id, report)| server.take_report(id, report, None, now))
             }
-            (Exchange::Poll | Exchange::Reports(_), None) => {}
+            (Exchange::PostDue(host), _) => {
+                let terminals = self.device(bus, position).terminals;
+                if let Some(terminals) = terminals.filter(|_| self.can_poll(device, host, queue.now)) {
+                    self.reach(host, input(Exchange::Post(terminals)), Duration::ZERO, queue);
+                }
+            }
+            (Exchange::Post(terminals), Some((server, _))) => server.take_ideal_reading(terminals, now),
+            (Exchange::Poll | Exchange::Reports(_) | Exchange::Post(_), None) => {}
         }
     }
 
