@@ -27,8 +27,6 @@ macro_rules! passes {
 still_fails! {
     known_issue_a_curve_holds_a_collapsed_voltage_down:
         7940006828_u64, "--curves --sites --device-request-ms 20" => "the plant was beyond its limits";
-    known_issue_one_late_sensor_loosens_the_limits_of_its_neighbours:
-        730018_u64, "--sensors" => "the plant was beyond its limits";
     known_issue_a_bus_with_second_copies_drops_its_setpoints_for_no_newer_session:
         8100308_u64, "--curves --caps --meters" => "dropped its setpoints for no newer session";
     known_issue_a_connection_whose_range_may_collapse_the_voltage_fails_every_session:
@@ -64,6 +62,9 @@ passes! {
     a_client_that_has_yet_to_poll_keeps_no_session_from_converging: 6100007713_u64, "--mixed";
     a_second_try_takes_in_a_device_that_has_come_back:
         7900001962_u64, "--unbalanced --zip --curves --orders --device-request-ms 20";
+    one_late_sensor_loosens_no_limit_of_its_neighbours: 730018_u64, "--sensors";
+    a_corrected_curve_stays_on_its_steps: 730141_u64, "--sensors --curves --caps --device-request-ms 20";
+    a_sensor_shows_an_order_s_cap: 730085_u64, "--sensors --untimed --orders --device-request-ms 20";
     a_commit_at_the_last_moment_does_not_wait_to_change_in_place:
         6100004757_u64, "--curves --strained --sites --failover --poll-s 5";
     a_wiped_host_that_boots_alone_with_a_slow_clock_calls_no_commit_failed: 6100006979_u64, "--mixed";

@@ -6,10 +6,11 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::{Discrepancy, SensorFault, Suspect};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::{BusId, DeviceId, Session};
+use feederwide_model::{BusId, Correction, Device, DeviceId, Limit, Session};
 use feederwide_plant::{Plant, Readings, RecordError, SensorDefect, Sensors, true_case};
 use feederwide_record::{Record, verify};
-use feederwide_sim::{Meters, Options, Simulation, Trial};
+use feederwide_sim::{Bug, Meters, Options, Simulation, Trial, trial};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 const PERIOD_S: u32 = 120;
@@ -61,9 +62,31 @@ fn sensing(seed: u64, wrong_records: &[RecordError], options: Options) -> Option
     }
 }
 
-/// How far the true voltages were beyond their limits at the setpoints of these sessions.
-fn worst_pu(record: &Record, from: u32) -> f64 {
-    record.excursions.iter().filter(|row| row.session.0 >= from).map(|row| row.voltage_pu).fold(0.0, f64::max)
+/// How far the voltages of the `real` network are beyond their limits at the setpoints of these sessions.
+fn worst_pu(real: &Case, record: &Record, sessions: RangeInclusive<u32>) -> f64 {
+    let violations = sessions.map(Session).flat_map(|session| {
+        let told = |(_, device): &(usize, Device)| {
+            let row = record.setpoints.iter().find(|row| (row.session, row.device) == (session, device.id));
+            row.unwrap().setpoint.power()
+        };
+        let powers = Vec::from_iter(real.network().devices().iter().map(told));
+        real.problem(&real.network().trees()[0], session).violations(&powers)
+    });
+    violations.filter(|one| one.limit != Limit::Current).map(|one| one.excess()).fold(0.0, f64::max)
+}
+
+/// How far a session has moved any voltage limit of an unbalanced bus outwards.
+fn loosened_pu(case: &Case, record: &Record, session: u32, bus: u64) -> f64 {
+    let site = &case.sites()[case.network().bus_index(BusId(bus)).unwrap()];
+    let row = record.corrections.iter().find(|row| (row.session, row.bus) == (Session(session), BusId(bus)));
+    let correction = row.map(|row| row.correction).unwrap_or_default();
+    let corrected = site.clone().corrected(&correction);
+    let shares = &correction.voltage_shares[..site.wiring.as_ref().unwrap().phases.count()];
+    let moved = |share: &f64| {
+        (site.v_min_pu - corrected.v_min_pu / (1.0 + share))
+            .max(corrected.v_max_pu / (1.0 + share) - site.v_max_pu)
+    };
+    shares.iter().map(moved).fold(0.0, f64::max)
 }
 
 fn share_at(record: &Record, session: u32, bus: u64) -> f64 {
@@ -114,8 +137,50 @@ fn a_tap_that_is_too_high_breaks_the_limits_only_until_it_is_measured() {
     let (case, options) = (street(5), sensing(TAP_SEEDS[0], &[RecordError::Tap], Options::default()));
     let blind = passed(&case, &Options { meters: Meters::None, ..options.clone() });
     let record = passed(&case, &options).record;
-    assert!(worst_pu(&blind.record, 2) > 0.02 && worst_pu(&record, 1) > 0.02);
-    assert!(worst_pu(&record, 2) < 0.004, "{}", worst_pu(&record, 2));
+    let real = options.true_case(&case);
+    assert!(worst_pu(&real, &blind.record, 2..=5) > 0.02 && worst_pu(&real, &record, 1..=1) > 0.02);
+    assert!(worst_pu(&real, &record, 2..=5) < 0.004, "{}", worst_pu(&real, &record, 2..=5));
+}
+
+#[test]
+fn a_tap_that_is_too_low_loosens_a_limit_only_while_the_meter_and_the_devices_both_show_it() {
+    let case = street(4);
+    let real = true_case(&case, &[RecordError::Tap], TAP_SEEDS[1]);
+    let loosened = |distort: fn(u32, &mut Readings)| {
+        let (_, record, _) = closed_loop(&case, &real, distort);
+        assert_eq!(worst_pu(&real, &record, 1..=4), 0.0);
+        loosened_pu(&case, &record, 4, 63)
+    };
+    assert!(loosened(|_, _| {}) > 0.015);
+    assert!(loosened(|_, readings| readings.buses.fill(None)) < Correction::STEP);
+    assert!(
+        loosened(|_, readings| readings.devices.iter_mut().flatten().for_each(|own| own.v_pu = None))
+            < Correction::STEP
+    );
+    assert!(
+        loosened(|second, readings| readings
+            .buses
+            .iter_mut()
+            .filter(|_| second > 2 * PERIOD_S)
+            .for_each(|own| *own = None))
+            < Correction::STEP
+    );
+}
+
+/// The controllers take the loads to be larger than they are, which widens the limits as a false correction would.
+#[test]
+fn the_plant_is_judged_under_wrong_records_too() {
+    let bug = Bug::Forecast(|forecast| {
+        forecast.load.p *= 3.0;
+        forecast.phase_loads.iter_mut().for_each(|part| part.load.p *= 3.0)
+    });
+    let blind =
+        Options { meters: Meters::None, ..sensing(TAP_SEEDS[0], &[RecordError::Tap], Options::default()) };
+    let findings = trial(&street(2), &Options { bug: Some(bug), ..blind }).unwrap().findings;
+    assert!(
+        findings.iter().any(|one| one.to_string().contains("the plant was beyond its limits")),
+        "{findings:?}"
+    );
 }
 
 #[test]
@@ -186,20 +251,13 @@ fn a_sensor_that_reads_low_loosens_no_limit_and_is_named() {
 
 /// The records and the meter are right, but each inverter takes 240 V for its bus's 230 V.
 #[test]
-#[should_panic(expected = "the true voltage is beyond its limit")]
-fn known_issue_inverters_with_one_wrong_nominal_voltage_loosen_the_limits() {
+fn inverters_with_one_wrong_nominal_voltage_loosen_no_limit() {
     let case = street(3);
     let (_, record, _) = closed_loop(&case, &case, |_, readings| {
         let voltages = readings.devices.iter_mut().flatten().flat_map(|own| &mut own.v_pu);
         voltages.for_each(|v_pu| *v_pu *= 230.0 / 240.0)
     });
-    let told = |(_, device): &(usize, feederwide_model::Device)| {
-        let row = record.setpoints.iter().find(|row| (row.session, row.device) == (Session(3), device.id));
-        row.unwrap().setpoint.power()
-    };
-    let powers = Vec::from_iter(case.network().devices().iter().map(told));
-    let truth = case.problem(&case.network().trees()[0], Session(3)).assess(&powers);
-    assert!(truth.within_limits(), "the true voltage is beyond its limit: {truth}");
+    assert_eq!(worst_pu(&case, &record, 1..=3), 0.0);
 }
 
 /// The source stands at 1.03 pu, so no setpoints could keep the limit that this reading calls for.
@@ -252,8 +310,7 @@ fn a_takeover_around_a_forecast_keeps_the_correction() {
 
 /// Bus 1 feeds three transformers whose taps are too low, and only the devices measure. Its own sensor is right, and is outvoted.
 #[test]
-#[should_panic(expected = "its right model is loosened")]
-fn known_issue_wrong_taps_that_agree_are_taken_for_the_voltage_of_their_primary() {
+fn wrong_taps_that_agree_loosen_no_limit_of_their_primary() {
     let mut buses = "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg,ratio\n".to_owned();
     buses += "0,,1,,,,1.03,1.03,0,\n1,0,1,0.9,0.3,,0.94,1.05,,\n";
     let mut devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,connection\n".to_owned();
@@ -272,7 +329,7 @@ fn known_issue_wrong_taps_that_agree_are_taken_for_the_voltage_of_their_primary(
     });
     let (_, record, applied) = closed_loop(&case, &real, |_, readings| readings.buses.fill(None));
     assert_eq!(applied, 3);
-    assert!(share_at(&record, 3, 1) > -0.006, "its right model is loosened by {}", share_at(&record, 3, 1));
+    assert!(loosened_pu(&case, &record, 3, 1) < Correction::STEP, "{:?}", record.corrections);
 }
 
 #[test]
@@ -316,4 +373,35 @@ fn a_tree_with_a_host_of_the_last_release_commits_without_corrections() {
         Options { upgrades: true, machines: Some(3), ..sensing(2, &[RecordError::Tap], Options::default()) };
     let Trial { record, summary, .. } = passed(&street(3), &options);
     assert_eq!((summary.applied(), record.corrections), (3, vec![]));
+}
+
+#[test]
+fn an_operator_can_turn_a_sensor_or_a_tree_s_corrections_off() {
+    let unread =
+        street(4).with_each_bus(|spec| spec.devices.iter_mut().for_each(|own| own.is_sensor_off = true));
+    let stuck =
+        |seed| Options { bad_sensor: Some(SensorDefect::Stuck), ..sensing(seed, &[], Options::default()) };
+    let seed = (1..=12).find(|&seed| passed(&street(4), &stuck(seed)).summary.misjudged.is_some()).unwrap();
+    assert_eq!(passed(&unread, &stuck(seed)).summary.misjudged, None);
+
+    let uncorrected = street(2).with_each_bus(|spec| spec.ends_corrections = spec.feed.is_none());
+    let options = sensing(TAP_SEEDS[0], &[RecordError::Tap], Options::default());
+    assert_eq!(passed(&uncorrected, &options).record.corrections, []);
+}
+
+#[test]
+fn clients_of_ieee_2030_5_get_curves_and_their_readings_correct_the_model() {
+    let case = street(3).with_each_bus(|spec| {
+        spec.feed.iter_mut().for_each(|(_, line)| line.i_max_pu = None);
+        spec.devices.iter_mut().for_each(|own| (own.q_per_p, own.cost_qq) = (None, 4000.0));
+    });
+    let case = case.with_curves();
+    let mut options = Options {
+        period: Duration::from_secs(300),
+        ..sensing(TAP_SEEDS[0], &[RecordError::Tap], Options::default())
+    };
+    options.devices.set_poll(Duration::from_secs(10));
+    let Trial { record, summary, .. } = passed(&case, &options);
+    assert!(summary.applied() == 3 && record.setpoints.iter().any(|row| row.setpoint.slope > 0.0));
+    assert!(share_at(&record, 3, 63) > 0.015, "{:?}", record.corrections);
 }
