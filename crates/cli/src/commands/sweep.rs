@@ -230,6 +230,8 @@ impl Args {
         args.modems |= Pcg64Mcg::seed_from_u64(!seed.rotate_left(20)).random_bool(0.15);
         // These are a sixth of all seeds, and none that a test or a known issue names.
         args.connections |= seed % 29 * 26 % 29 < 5;
+        // Likewise a tenth.
+        args.sensors |= !args.meters && seed % 37 * 18 % 37 < 5;
         args.meters &= !args.sensors;
         // A register refuses a client that is untimed.
         args.untimed |= is_untimed && args.poll_s.is_none();
