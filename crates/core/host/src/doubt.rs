@@ -11,8 +11,9 @@ use crate::shard::Guard;
 use crate::{Host, Tap};
 use feederwide_controller::{Action, EventKind};
 use feederwide_model::{Instant, Port, SessionId};
+use std::collections::BTreeSet;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
     /// The neighbour on this port has restarted.
     Restart(Port),
@@ -52,16 +53,14 @@ impl Doubts {
         }
         self.causes.retain(|&(_, since)| confirmed_at <= since);
         actions.splice(..0, self.withheld.drain(..));
-        let is_covered = |action: &Action, cause: Cause| match (action, cause) {
-            (Action::Transmit { port, .. } | Action::HandOver(port), Cause::Restart(restarted)) => {
-                *port == restarted
-            }
-            (Action::Report(event), Cause::SessionAfter(known)) => {
-                event.kind == EventKind::Failed && event.id > known
+        let causes = BTreeSet::from_iter(self.causes.iter().map(|&(cause, _)| cause));
+        let must_wait = |action: &mut Action| match action {
+            Action::Transmit { port, .. } | Action::HandOver(port) => causes.contains(&Cause::Restart(*port)),
+            Action::Report(event) if event.kind == EventKind::Failed => {
+                causes.iter().any(|&cause| matches!(cause, Cause::SessionAfter(known) if event.id > known))
             }
             _ => false,
         };
-        let must_wait = |action: &mut Action| self.causes.iter().any(|&(cause, _)| is_covered(action, cause));
         self.withheld.extend(actions.extract_if(.., must_wait));
         !self.causes.is_empty()
     }

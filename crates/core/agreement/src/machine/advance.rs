@@ -227,7 +227,7 @@ impl<P: Payload> Agreement<P> {
             session: vote.session,
             candidate: vote.id,
             unproved: self.unproved,
-            revision: self.highest_revision(None),
+            revision: self.highest_revision(),
         };
         self.votes.add(vote.clone());
         self.put_on_record(vote, out);

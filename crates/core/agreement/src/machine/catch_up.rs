@@ -15,7 +15,7 @@ impl<P: Payload> Agreement<P> {
             return;
         };
         // To have caught up is to be able to answer for the forecasts at hand. With no survivor, that takes every boot.
-        let lacks_boots = self.has_found_no_survivor() && self.boots(None).any(|boot| boot.is_none());
+        let lacks_boots = self.has_found_no_survivor() && self.boots().any(|boot| boot.is_none());
         if lacks_boots && self.open_sessions.holds_one_from_before(booted) {
             return;
         }

@@ -23,8 +23,7 @@ impl<P: Payload> Agreement<P> {
         if self.is_unsupplied {
             self.switch.abandon(out);
         }
-        self.membership.peak =
-            self.membership.peak.max((self.outcomes.committed(), self.highest_revision(None)));
+        self.membership.peak = self.membership.peak.max((self.outcomes.committed(), self.highest_revision()));
         if !self.is_caught_up() || self.saved_commit != self.outcomes.commit {
             return;
         }
@@ -95,7 +94,7 @@ impl<P: Payload> Agreement<P> {
     pub(super) fn is_newest(&self, known: &Outcomes<P::Obstacle>) -> bool {
         let Some(vote) = self.applicable_vote() else { return false };
         let is_fresh = self.votes.has_drafted(vote.id);
-        self.recovery.may_apply(known, self.highest_revision(None), self.membership.peak, is_fresh)
+        self.recovery.may_apply(known, self.highest_revision(), self.membership.peak, is_fresh)
             && self.peers.iter().all(|peer| peer.released <= known.committed())
     }
 }

@@ -47,11 +47,11 @@ impl<P: Payload> Agreement<P> {
     pub fn set_clocks(&mut self, now: Instant, clocks: Clocks) {
         // More likely the monotonic clock has stood still. So the stamps move only while the bus has nothing else to go by:
         // it has no survivor, or has lost its disk and may have been moved.
-        let may_be_moved = !self.membership.disk.has_vote && self.highest_revision(None) > 0;
+        let may_be_moved = !self.membership.disk.has_vote && self.highest_revision() > 0;
         let may_move = !self.recovery.has_survivor() || may_be_moved;
         let before = self.calendar;
         // An old disk looks like a sound one.
-        let may_be_moved = may_be_moved || (clocks.has_lone_stamp && self.highest_revision(None) > 0);
+        let may_be_moved = may_be_moved || (clocks.has_lone_stamp && self.highest_revision() > 0);
         self.calendar = Calendar::new(clocks, self.booted_at, may_be_moved, now).after(before, may_move);
         self.dirty |= before != self.calendar;
         if before.booted.is_none() {

@@ -13,6 +13,7 @@ mod namesakes;
 mod refuted;
 mod report;
 mod rewiring;
+mod sides;
 mod status;
 mod tell;
 mod timekeeper;

@@ -3,13 +3,13 @@
 use super::Agreement;
 use crate::open_sessions::{Known, OpenSessions, Past};
 use crate::{BootStamp, Event, Outcomes, Output, Payload, RecoveryReply};
-use feederwide_model::{Instant, Port, SessionId, UnixTime};
+use feederwide_model::{Instant, SessionId, UnixTime};
 
 impl<P: Payload> Agreement<P> {
-    /// The stamp of this bus's boot, and the oldest beyond each port but the `excluded` one.
-    pub(super) fn boots(&self, excluded: Option<Port>) -> impl Iterator<Item = Option<BootStamp>> {
-        let told = self.peers_except(excluded).map(|peer| Some(self.calendar.moved(peer.oldest_boot?)));
-        told.chain([self.own_boot(excluded.is_some())])
+    /// The stamp of this bus's boot, and the oldest beyond each port.
+    pub(super) fn boots(&self) -> impl Iterator<Item = Option<BootStamp>> {
+        let told = self.peers.iter().map(|peer| Some(self.calendar.moved(peer.oldest_boot?)));
+        told.chain([self.own_boot(false)])
     }
 
     /// In a changed network, a lone clock vouches for a boot only within the tree that the bus came up in. It may be far behind,
@@ -19,16 +19,13 @@ impl<P: Payload> Agreement<P> {
         let is_unsure = self.calendar.is_lone
             && may_have_left
             && !self.recovery.has_survivor()
-            && self.highest_revision(None) > 0;
+            && self.highest_revision() > 0;
         self.calendar.boot().map(|boot| if is_unsure { boot.unbounded() } else { boot })
     }
 
-    /// A time by which this bus, or one beyond a port but the `excluded` one, has surely booted.
-    pub(super) fn first_fresh(&self, excluded: Option<Port>) -> Option<UnixTime> {
-        self.peers_except(excluded)
-            .filter_map(|peer| peer.versions.first_fresh)
-            .chain(self.calendar.first_fresh)
-            .min()
+    /// A time by which this bus, or one beyond a port, has surely booted.
+    pub(super) fn first_fresh(&self) -> Option<UnixTime> {
+        self.peers.iter().filter_map(|peer| peer.versions.first_fresh).chain(self.calendar.first_fresh).min()
     }
 
     pub(super) fn past(&self) -> Past<'_> {
@@ -43,15 +40,10 @@ impl<P: Payload> Agreement<P> {
                 .map_or_else(answers_so_far, |watermark| watermark.reply(SessionId(0))),
             undecided: self.undecided,
             booted_at: self.booted_at,
-            oldest_boot: self
-                .boots(None)
-                .flatten()
-                .map(|boot| boot.latest)
-                .chain(self.first_fresh(None))
-                .min(),
-            oldest_stamp: self.boots(None).flatten().map(|boot| boot.stamp).min(),
-            has_every_boot: self.boots(None).all(|boot| boot.is_some()),
-            revision: self.highest_revision(None),
+            oldest_boot: self.boots().flatten().map(|boot| boot.latest).chain(self.first_fresh()).min(),
+            oldest_stamp: self.boots().flatten().map(|boot| boot.stamp).min(),
+            has_every_boot: self.boots().all(|boot| boot.is_some()),
+            revision: self.highest_revision(),
             commit: self.outcomes.commit,
             own_commit: self.commit_record.chosen.as_ref().map(|vote| (vote.session, vote.tree)),
             saved_view: self.saved_view(),

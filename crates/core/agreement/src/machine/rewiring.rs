@@ -110,7 +110,7 @@ impl<P: Payload> Agreement<P> {
         newest > SessionId(0)
             && self.outcomes.committed() == newest
             && self.may_be_altered_since(tree)
-            && self.highest_revision(None) <= revision
+            && self.highest_revision() <= revision
             && self.recovery.covers_all_after(newest)
     }
 

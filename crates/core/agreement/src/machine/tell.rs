@@ -1,6 +1,7 @@
 //! Composes each neighbour's message from what the bus knows.
 
 use super::Agreement;
+use super::sides::Side;
 use crate::peer::Peer;
 use crate::timing::PathDelay;
 use crate::topology::ENDLESS;
@@ -30,13 +31,10 @@ impl<P: Payload> Agreement<P> {
     pub(super) fn tell(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
         let unanswered =
             self.ports_where(|port| !self.is_caught_up() && self.peers[port].recovery_reply.is_none());
-        let silent = self.ports_where(|port| self.peers[port].silence().is_some());
         // Once a survivor's answer is among a full set, only the watermark says all that the bus knows.
         let may_tell_all = self.is_caught_up() || self.has_found_no_survivor();
-        for port in 0..self.peers.len() {
-            let mut message = self.compose(port, may_tell_all || unanswered == [port]);
-            let others = silent.iter().filter(|&&other| other != port);
-            message.blocker = others.filter_map(|&other| self.peers[other].silence()).min();
+        for (port, side) in self.sides().into_iter().enumerate() {
+            let mut message = self.compose(port, side, may_tell_all || unanswered == [port]);
             if self.inward() == Some(port) && !self.outcomes.is_over(self.session) {
                 let tallest = self.topology.tallest_outer().map(|port| self.peers[port].bus);
                 message.offered_vote = self
@@ -104,16 +102,21 @@ impl<P: Payload> Agreement<P> {
         (0..self.peers.len()).filter(|&port| holds(port)).collect()
     }
 
-    /// The message for `port`, less what concerns the vote or depends on every other port.
-    fn compose(&self, port: Port, others_have_answered: bool) -> Message<P::Summary, P::Obstacle> {
+    /// The message for `port`, less what concerns the vote.
+    fn compose(
+        &self,
+        port: Port,
+        side: Side<P::Obstacle>,
+        others_have_answered: bool,
+    ) -> Message<P::Summary, P::Obstacle> {
         let peer = &self.peers[port];
         let slack = if self.inward() == Some(port) { 0 } else { self.slack(port) };
-        let (height, versions) = self.shape_for(port, others_have_answered);
+        let (height, versions) = self.shape_for(port, &side, others_have_answered);
         let is_slow = !(self.has_instant_links && peer.is_in_shard);
         let slow_height = self.topology.slow_hops_except(Some(port)).saturating_add(is_slow.into());
         // Round a ring, it would rise for ever.
         let slow_height = if height == ENDLESS { height } else { slow_height };
-        let has_border = self.peers_except(Some(port)).any(Peer::leads_to_border);
+        let has_border = side.has_border;
         Message {
             caught_up: self.is_caught_up(),
             subtree: others_have_answered.then_some(Subtree { height, slow_height, slack, has_border }),
@@ -127,12 +130,12 @@ impl<P: Payload> Agreement<P> {
             chosen: self.chosen(port),
             verdict: self.verdict(port),
             released: self.switch.released(),
-            is_side_released: self.is_side_released(port),
+            is_side_released: side.is_released,
             awaits_release: self.can_apply() && peer.released < self.outcomes.committed(),
             is_lingering: self.is_lingering,
             stake: if peer.released < self.outcomes.committed() { self.told_stake() } else { 0 },
             stance: Stance::default(),
-            blocker: None,
+            blocker: side.silence,
             offered_vote: None,
         }
     }
@@ -152,15 +155,6 @@ impl<P: Payload> Agreement<P> {
         let peer = &self.peers[port];
         let cited = own.vote_of(peer.bus)?;
         Some(VoteRef { onward: cited.onward.filter(|_| peer.restarted_in >= own.session), ..cited })
-    }
-
-    fn is_side_released(&self, port: Port) -> bool {
-        let committed = self.outcomes.committed();
-        self.sees_tree_of_commit()
-            && self.switch.released() == committed
-            && self
-                .peers_except(Some(port))
-                .all(|peer| peer.side_released == (committed, self.membership.view))
     }
 
     fn recovery_reply(&self, port: Port) -> RecoveryReply {

@@ -15,6 +15,7 @@
 //! A bus with an empty disk cannot tell where it has been, and takes the word of the first neighbour that it hears.
 
 use super::Agreement;
+use super::sides::Side;
 use crate::topology::ENDLESS;
 use crate::{Commit, CommitRecord, Outcomes, Payload, Reason, Versions, Vote, VoteRef};
 use feederwide_model::{Fingerprint, Port, SessionId};
@@ -34,7 +35,7 @@ impl<P: Payload> Agreement<P> {
     ///
     /// Hosts that have missed changes can close a ring, around which heights and sums would grow for ever. A bus that
     /// hears of itself as the landmark has found one (Brent's method), and puts an end to that.
-    pub(super) fn shape_for(&self, port: Port, is_known: bool) -> (u16, Versions) {
+    pub(super) fn shape_for(&self, port: Port, own: &Side<P::Obstacle>, is_known: bool) -> (u16, Versions) {
         let sideless =
             Versions { session: self.membership.version, commit: self.last_tree(), ..Versions::default() };
         let height = self.topology.height_from(port);
@@ -44,27 +45,13 @@ impl<P: Payload> Agreement<P> {
         }
         let landmark = beyond.filter(|_| !height.is_power_of_two()).unwrap_or(self.bus);
         let side = self.membership.view.minus(self.peers[port].versions.side);
-        // `None` is the least, so one side that has not told leaves it open.
-        let oldest_boot = self.boots(Some(port)).min().flatten();
-        let first_fresh = self.first_fresh(Some(port));
-        (
-            height,
-            Versions {
-                side,
-                landmark,
-                revision: self.highest_revision(Some(port)),
-                oldest_boot,
-                first_fresh,
-                ..sideless
-            },
-        )
+        let Side { revision, oldest_boot, first_fresh, .. } = *own;
+        (height, Versions { side, landmark, revision, oldest_boot, first_fresh, ..sideless })
     }
 
-    /// Of this bus, and of those beyond each port but the `excluded` one.
-    pub(super) fn highest_revision(&self, excluded: Option<Port>) -> u64 {
-        self.peers_except(excluded)
-            .map(|peer| peer.versions.revision)
-            .fold(self.membership.revision, u64::max)
+    /// Of this bus, and of those beyond each port.
+    pub(super) fn highest_revision(&self) -> u64 {
+        self.peers.iter().map(|peer| peer.versions.revision).fold(self.membership.revision, u64::max)
     }
 
     /// Whether the tree is still the one that made the newest commit.
