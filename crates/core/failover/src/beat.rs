@@ -4,7 +4,7 @@
 //! and its tag covers the whole message all the same. So a receiver that fills in anything else cannot be misled. It drops the
 //! beat like a forged one, and answers in full, upon which so does the sender.
 
-use crate::wire::{Message, Moment};
+use crate::wire::{LeaseNews, Message, Moment};
 use feederwide_model::{Instant, UnixTime};
 
 /// A wall clock that has moved less than this against the monotonic one is told as if it had not.
@@ -16,9 +16,29 @@ pub(crate) struct Beat {
     /// The low bits of its stamp, and of the one that it echoes.
     pub stamps: [[u8; 4]; 2],
     pub held: u16,
+    pub terms: Terms,
     pub acks: Vec<u32>,
     pub batch: u32,
     pub copies: Vec<u8>,
+}
+
+/// What changes each time that a host begins or ceases to rest. Wire 6 has none of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Terms {
+    pub is_resting: bool,
+    /// For all its claims, and for all its grants. A message in which those differ goes in full.
+    pub claims_long: bool,
+    pub grants_long: bool,
+}
+
+impl Terms {
+    pub fn of(news: &LeaseNews) -> Self {
+        Self {
+            is_resting: news.is_resting,
+            claims_long: news.claims.iter().any(|(_, claim)| claim.is_long),
+            grants_long: news.grants.iter().any(|(_, grant)| grant.is_long),
+        }
+    }
 }
 
 impl Beat {
@@ -27,6 +47,7 @@ impl Beat {
         Some(Self {
             stamps,
             held: message.held,
+            terms: Terms::of(&message.news),
             acks: message.acks.clone(),
             batch: message.batch,
             copies: message.copies.clone(),
@@ -35,7 +56,8 @@ impl Beat {
 
     /// The message that it stands for, after the `last`. Grants of the echoed stamp move on with that.
     pub fn after(self, last: &Message) -> Option<Message> {
-        let (Self { stamps: [stamp, echo], held, acks, batch, copies }, last_echo) = (self, last.echo?);
+        let (Self { stamps: [stamp, echo], held, terms, acks, batch, copies }, last_echo) =
+            (self, last.echo?);
         let (stamp, echo, mut news) =
             (nearest(last.stamp, stamp)?, nearest(last_echo, echo)?, last.news.clone());
         let passed_us = stamp.at.as_micros().wrapping_sub(last.stamp.at.as_micros()).cast_signed();
@@ -43,6 +65,9 @@ impl Beat {
         for (_, grant) in news.grants.iter_mut().filter(|(_, grant)| grant.stamp == last_echo.at) {
             grant.stamp = echo.at;
         }
+        news.is_resting = terms.is_resting;
+        news.claims.iter_mut().for_each(|(_, claim)| claim.is_long = terms.claims_long);
+        news.grants.iter_mut().for_each(|(_, grant)| grant.is_long = terms.grants_long);
         Some(Message { stamp, echo: Some(echo), held, news, acks, batch, copies, ..*last })
     }
 }

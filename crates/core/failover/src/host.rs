@@ -1,5 +1,6 @@
 //! The state machine of one host: its part in every group, and its traffic with every other member.
 
+use crate::beat::Terms;
 use crate::deposit::Pieces;
 use crate::group::SIZE;
 use crate::handover::{Condition, Fitness};
@@ -559,12 +560,15 @@ impl Failover {
         now: Instant,
     ) {
         let peer = &mut self.peers[place];
-        let revisions = peer.state.revisions.clone();
+        let (revisions, has_same_terms) =
+            (peer.state.revisions.clone(), peer.terms() == Terms::of(&message.news));
         let arrival = peer.receive(message, self.own.nonce, now);
         let origin = Origin { host: peer.host, is_fresh: arrival != Arrival::Stale };
         self.origin = (arrival != Arrival::Overtaken).then_some(origin);
-        self.is_undisturbed &=
-            arrival == Arrival::Newest && message.copies.is_empty() && message.acks.is_empty();
+        self.is_undisturbed &= arrival == Arrival::Newest
+            && has_same_terms
+            && message.copies.is_empty()
+            && message.acks.is_empty();
         if arrival == Arrival::First {
             peer.outbox.clear();
             peer.deposits.begin_anew();

@@ -1,6 +1,6 @@
 //! What a host knows of one other host that shares a group with it, and when to send to it.
 
-use crate::beat::Said;
+use crate::beat::{Said, Terms};
 use crate::deposit::{Deposits, Pieces, Processes};
 use crate::lease::{Claim, Process};
 use crate::pace::Pace;
@@ -204,6 +204,11 @@ impl Peer {
     }
 
     /// Those of its newest message.
+    pub fn terms(&self) -> Terms {
+        self.newest.as_ref().map(|newest| Terms::of(&newest.news)).unwrap_or_default()
+    }
+
+    /// Likewise.
     pub fn remarks(&self) -> impl Iterator<Item = Remark> {
         self.newest.iter().flat_map(|newest| newest.news.all_remarks())
     }

@@ -2,7 +2,7 @@
 
 mod version_6;
 
-use crate::beat::Beat;
+use crate::beat::{Beat, Terms};
 use crate::lease::{Claim, Grant, RefillNews, Stage};
 use crate::remark::{Legacy, Remark};
 use crate::replication::{Entry, Fragment, Run};
@@ -227,12 +227,18 @@ impl Envelope {
     }
 
     /// The datagram with the `beat` of `message`.
-    pub fn seal_beat(&self, Beat { stamps, held, acks, batch, copies }: Beat, message: &Message) -> Vec<u8> {
+    pub fn seal_beat(
+        &self,
+        Beat { stamps, held, terms, acks, batch, copies }: Beat,
+        message: &Message,
+    ) -> Vec<u8> {
         let mut datagram = encode(&(BEAT, self.own), FRAMING);
         datagram.extend(Self::beat_tag(self.beat_keys.current, &self.header_out, message).to_le_bytes());
         datagram.extend(stamps.as_flattened());
         if message.version >= 7 {
-            datagram.extend(encode(&held, FRAMING));
+            let flags = [terms.grants_long, terms.claims_long, terms.is_resting];
+            let both = flags.into_iter().fold(u32::from(held), |above, flag| above << 1 | u32::from(flag));
+            datagram.extend(encode(&both, FRAMING));
         }
         if !acks.is_empty() || batch != 0 || !copies.is_empty() {
             datagram.extend(encode(&(acks, (batch, copies)), FRAMING));
@@ -247,10 +253,12 @@ impl Envelope {
         let (&stamp, rest) = rest.split_first_chunk()?;
         let (&echo, rest) = rest.split_first_chunk()?;
         let mut input = Reader::<Hosts>::new(rest, FRAMING);
-        let (held, rest) = (if last.version >= 7 { input.take()? } else { 0 }, input.rest);
+        let (both, rest): (u32, _) = (if last.version >= 7 { input.take()? } else { 0 }, input.rest);
+        let [is_resting, claims_long, grants_long] = [0, 1, 2].map(|bit| both >> bit & 1 == 1);
+        let (held, terms) = ((both >> 3).try_into().ok()?, Terms { is_resting, claims_long, grants_long });
         let (acks, (batch, copies)) =
             if rest.is_empty() { Default::default() } else { decode(rest, FRAMING)? };
-        let message = Beat { stamps: [stamp, echo], held, acks, batch, copies }.after(last)?;
+        let message = Beat { stamps: [stamp, echo], held, terms, acks, batch, copies }.after(last)?;
         let mut keys = [self.beat_keys.current].into_iter().chain(self.beat_keys.also_accepted);
         keys.any(|key| Self::beat_tag(key, &self.header_in, &message) == u64::from_le_bytes(tag))
             .then_some(message)
