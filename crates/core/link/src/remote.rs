@@ -2,7 +2,7 @@
 
 use crate::handshake::{FIRST_RETRY, Handshake, Identity};
 use crate::keys::LinkKeys;
-use crate::lane::{LANES, LANES_SINCE, Lane, Outbox};
+use crate::lane::{LANES, LANES_SINCE, Lane, Outbox, Version};
 use crate::origin::Origin;
 use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::Pairing;
@@ -23,10 +23,6 @@ const INQUIRE_AFTER: Duration = Duration::from_secs(3);
 /// An end that waits for nothing does so when two heartbeats are missing, which is before the neighbour counts as down.
 const INQUIRE_WHEN_IDLE: Duration = Duration::from_secs(2 * LINK_HEARTBEAT.as_secs() + 1);
 
-/// After an inquiry both ends suspect the path for this long. Neither can tell by which way a datagram came, so the only
-/// test of the path is to rely on it again. If it is still cut, that holds up a running session for [`INQUIRE_AFTER`].
-const SUSPICION: Duration = Duration::from_secs(1000);
-
 /// An end that is this late for its own timer was not running, or its clock has jumped.
 const STALL: Duration = Duration::from_millis(500);
 
@@ -34,6 +30,16 @@ const STALL: Duration = Duration::from_millis(500);
 /// neighbour has yet to report the clocks' new offset. A link with slack is timed only once or twice a session,
 /// so such samples would keep the centre from committing for hours.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
+
+/// After an inquiry both ends suspect the path, and send everything round it too. Neither can tell by which way a datagram came.
+/// So each tests its own direction with values that are in no hurry, whose first tries go by no other way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Suspicion {
+    None,
+    Untested,
+    /// Nothing but such a try has left on this lane since it had this version.
+    Testing(Lane, Version),
+}
 
 /// [`Link`](crate::Link) says what its methods do.
 #[derive(Clone, Debug)]
@@ -51,7 +57,7 @@ pub(crate) struct Remote {
     free_at: Instant,
     /// When the settling time after the last stall ends.
     steady_from: Instant,
-    suspect_until: Instant,
+    suspicion: Suspicion,
     /// When it was last told to [`inquire`](Self::inquire).
     doubted_at: Option<Instant>,
     counters: Counters,
@@ -81,7 +87,7 @@ impl Remote {
             wake: now,
             free_at: now,
             steady_from: now,
-            suspect_until: now,
+            suspicion: Suspicion::None,
             doubted_at: None,
             counters: Counters::default(),
             pairing: None,
@@ -218,13 +224,13 @@ impl Remote {
         self.handshake.is_unanswered = self.heard_at() < self.doubted_at;
         let accepted = self.handshake.hear(hello, tag, now);
         if hello.purpose == Purpose::Inquiry {
-            self.suspect_until = now + SUSPICION;
+            self.suspicion = Suspicion::Untested;
             if let Some(pairing) = &mut self.pairing {
                 pairing.bare_due = pairing.bare_due.min(now + FIRST_RETRY);
             }
         } else if accepted.is_some() && self.pairing.is_some() {
             // The neighbour's restart explains its silence.
-            self.suspect_until = now;
+            self.suspicion = Suspicion::None;
         }
         let accepted = accepted?;
         self.pairing = Some(Pairing::new(&self.keys, &accepted, version, now));
@@ -238,6 +244,9 @@ impl Remote {
             if let Some(version) = ack {
                 outbox.acknowledge(version);
             }
+        }
+        if matches!(self.suspicion, Suspicion::Testing(lane, version) if data.acks[lane] == Some(version)) {
+            self.suspicion = Suspicion::None;
         }
         self.pairing.as_mut()?.take(data, self.rate, now >= self.steady_from, now).map(Received::Update)
     }
@@ -315,12 +324,12 @@ impl Remote {
             return None;
         }
         let hello_is_due = self.hello_due().is_some_and(|due| due <= now);
-        let (datagram, copies, host, is_held_up) = if hello_is_due {
-            let (datagram, host) = self.next_hello(now);
-            (datagram, self.rate.hello_copies(), host, false)
+        let (datagram, copies, host, goes_round) = if hello_is_due {
+            let (datagram, copies, host) = self.next_hello(now);
+            (datagram, copies, host, self.is_suspect())
         } else {
-            let (datagram, copies, is_held_up) = self.next_data(now)?;
-            (datagram, copies, self.pairing.as_ref().map(|pairing| pairing.host), is_held_up)
+            let (datagram, copies, goes_round) = self.next_data(now)?;
+            (datagram, copies, self.pairing.as_ref().map(|pairing| pairing.host), goes_round)
         };
         let gap = self.rate.gap(datagram.len());
         let copies = copies.min(if self.patience.is_some() { 2 } else { pacing::most_copies(gap) });
@@ -330,22 +339,22 @@ impl Remote {
         self.counters.sent += u64::from(copies);
         self.counters.sent_bytes += u64::from(copies) * (datagram.len() + HEADER_BYTES) as u64;
         self.schedule();
-        let goes_round = is_held_up || self.is_suspect(now);
         Some(Transmission { datagram, copies, gap, host, goes_round })
     }
 
-    fn next_hello(&mut self, now: Instant) -> (Vec<u8>, Option<HostId>) {
-        let (hello, host) = self.handshake.next_hello(now);
+    fn next_hello(&mut self, now: Instant) -> (Vec<u8>, u16, Option<HostId>) {
+        let ((hello, host), mut copies) = (self.handshake.next_hello(now), self.rate.hello_copies());
         if hello.purpose == Purpose::Inquiry {
-            self.suspect_until = now + SUSPICION;
+            // It goes to every candidate, for as long as the neighbour is dark. One that comes back speaks first.
+            (self.suspicion, copies) = (Suspicion::Untested, copies.min(PROD_COPIES));
         }
-        (hello.seal(self.address, self.hello_keys().current), host)
+        (hello.seal(self.address, self.hello_keys().current), copies, host)
     }
 
-    /// Returns it with its copies, and whether its value has just turned out to be held up.
+    /// Returns it with its copies, and whether it goes round too: for a suspicion, or since its value has just been held up.
     fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16, bool)> {
         assert!(self.handshake.is_mutual(), "data goes only to an incarnation that has accepted this one");
-        let pairing = self.pairing.as_mut()?;
+        let (is_suspect, pairing) = (self.is_suspect(), self.pairing.as_mut()?);
         let copies = |pairing: &Pairing, value_bytes: usize, latency_budget: Duration| {
             let latency_budget =
                 if pairing.owes_urgent_ack { latency_budget.min(ACK_LATENCY_BUDGET) } else { latency_budget };
@@ -362,7 +371,7 @@ impl Remote {
                 pairing.prodded_at = now;
             }
             let copies = if is_prod { PROD_COPIES } else { copies(pairing, 0, Duration::MAX) };
-            return Some((pairing.compose(self.address, None, copies, is_prod, now), copies, false));
+            return Some((pairing.compose(self.address, None, copies, is_prod, now), copies, is_suspect));
         };
 
         let outbox = &mut self.outboxes[lane];
@@ -372,6 +381,13 @@ impl Remote {
         let urgent = outbox.latency_budget.is_zero() || (self.is_pressed && is_prompt);
         let is_held_up =
             urgent && is_prompt && outbox.take_held_up(pacing::retry_wait(&pairing.delays, true, 1), now);
+        let is_test = is_suspect && !urgent && outbox.tries == 0 && outbox.latency_budget >= LINK_HEARTBEAT;
+        if is_test {
+            self.suspicion = Suspicion::Testing(lane, outbox.version);
+        } else if matches!(self.suspicion, Suspicion::Testing(tested, _) if tested == lane) {
+            self.suspicion = Suspicion::Untested;
+        }
+        let goes_round = is_held_up || (is_suspect && !is_test);
         let least_budget = if outbox.tries == 0 { Duration::ZERO } else { ACK_LATENCY_BUDGET };
         let form = usize::from(pairing.wire_version - self.handshake.speaks.oldest);
         let copies = copies(pairing, outbox.forms[form].len(), outbox.latency_budget.max(least_budget));
@@ -379,7 +395,7 @@ impl Remote {
         outbox.due = Some(now + pacing::retry_wait(&pairing.delays, urgent, outbox.tries));
         let waited_ms = (now - outbox.offered_at).as_millis().try_into().unwrap_or(u32::MAX);
         let value = Value { lane, version: outbox.version, waited_ms, bytes: &outbox.forms[form] };
-        Some((pairing.compose(self.address, Some(value), copies, urgent, now), copies, is_held_up))
+        Some((pairing.compose(self.address, Some(value), copies, urgent, now), copies, goes_round))
     }
 
     pub fn unanswered_since(&self, lane: Lane) -> Option<Instant> {
@@ -390,8 +406,8 @@ impl Remote {
         self.handshake.rival()
     }
 
-    fn is_suspect(&self, now: Instant) -> bool {
-        now < self.suspect_until
+    fn is_suspect(&self) -> bool {
+        self.suspicion != Suspicion::None
     }
 
     pub fn wire_version(&self) -> Option<u8> {
@@ -418,7 +434,7 @@ impl Remote {
         LinkStatus {
             neighbour: self.address.to,
             up: self.is_up(now),
-            suspect: self.is_suspect(now),
+            suspect: self.is_suspect(),
             silent_s: self.heard_at().map(|heard_at| (now - heard_at).as_secs_f64()),
             delay_ms: self.one_way_delay().map(|crossing| crossing.mean_s * 1e3),
             loss_share: self.pairing.as_ref().map_or(0.0, |pairing| pairing.window.missing_share()),
