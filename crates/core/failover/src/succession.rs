@@ -34,10 +34,11 @@ impl Succession {
 
     /// The claim with this `number` has won a lease with this `epoch`, for which it needed a `quorum`.
     pub fn inherit(&mut self, number: u32, epoch: Epoch, quorum: usize) -> Option<Legacy> {
-        let Self { offered, highest, named, .. } = std::mem::take(self);
+        let Self { left, offered, highest, named } = std::mem::take(self);
         self.highest = highest.max(epoch);
         let others = named.values().filter(|&&named| named == (number, highest)).count();
-        offered.filter(|legacy| legacy.epoch == highest && others + 1 >= quorum)
+        // The host that it was left to may have died before it could claim.
+        offered.into_iter().chain(left).find(|legacy| legacy.epoch == highest && others + 1 >= quorum)
     }
 }
 

@@ -248,8 +248,7 @@ fn blocks_prove_a_dark_site_on_an_unbalanced_tree_within_ten_seconds() {
 
 /// The home dies in the instant in which its shard is handed back, twice, so the standby starts the controllers anew each time.
 #[test]
-#[should_panic(expected = "is wider than what it may be doing")]
-fn known_issue_a_standby_that_restarts_a_dark_shard_twice_gives_a_device_its_whole_rating() {
+fn a_standby_that_takes_a_dark_shard_back_from_a_handover_keeps_its_devices_ranges() {
     for gap_s in [21.55, 21.6, 21.65, 21.7, 21.75, 21.8] {
         let keys = format!(
             "session = 1; after_s = 240; for_s = {}; flaps = {{ times = 9, gap_s = {gap_s} }}",
