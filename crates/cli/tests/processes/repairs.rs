@@ -43,18 +43,30 @@ fn each_tree_that_loses_a_device_gets_a_session_of_its_own_before_the_next_perio
 }
 
 /// The service asks every host 5 s after a session, and again 30 s later.
-#[test]
-fn a_fleet_that_returns_from_a_blackout_gets_a_session_before_the_next_round_of_questions() {
+fn gets_a_session_before_the_next_round_of_questions(loses_disk: bool) {
     let bench = Bench::new(3);
     let (host, _inverters, service) = served(&bench);
     let next_round = std::time::Instant::now() + Duration::from_secs(35);
     host.kill();
+    if loses_disk {
+        std::fs::remove_dir_all(host.path("data")).unwrap();
+    }
     // The devices' timers run out meanwhile.
     std::thread::sleep(Duration::from_secs(14));
     host.start();
     wait_until("another session is issued", || service.sessions().len() == 2);
     assert!(std::time::Instant::now() < next_round);
     wait_until("it is applied", || service.sessions()[0]["outcome"] == "applied");
+}
+
+#[test]
+fn a_fleet_that_returns_from_a_blackout_gets_a_session_before_the_next_round_of_questions() {
+    gets_a_session_before_the_next_round_of_questions(false);
+}
+
+#[test]
+fn so_does_one_that_has_lost_every_disk() {
+    gets_a_session_before_the_next_round_of_questions(true);
 }
 
 #[test]

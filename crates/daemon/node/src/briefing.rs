@@ -25,7 +25,7 @@ pub struct Briefing {
     /// The places that have a load in their bus's last forecast, unless a session was asked about.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loaded: Option<BTreeSet<LoadPlace>>,
-    /// The trees in which some bus needs a new session: its proof is void, or it does not know what was committed.
+    /// The trees in which some bus needs a new session: its proof is void, it does not know what was committed, or it knows of no session.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub unsettled_trees: BTreeSet<Fingerprint>,
     /// How the session that was asked about stands at the buses that run here.
@@ -187,7 +187,8 @@ fn newest_at(bus: &BusStatus) -> SessionId {
 /// No new session would end the wait for a release.
 fn is_unsettled(bus: &BusStatus) -> bool {
     let waits = matches!(bus.held_up_by, Some(HoldUp::OwnDevice | HoldUp::Neighbour(_)));
-    bus.phase == Phase::InDoubt || (bus.proof_void.is_some() && !waits)
+    let has_no_session = bus.phase == Phase::Idle && bus.issued_unix_ms == 0;
+    has_no_session || bus.phase == Phase::InDoubt || (bus.proof_void.is_some() && !waits)
 }
 
 impl Briefing {

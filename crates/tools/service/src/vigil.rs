@@ -29,6 +29,8 @@ pub(crate) struct Vigil {
     suspects: BTreeSet<Fingerprint>,
     /// Those that have committed a repair, and have not been seen to settle. Another would only disturb their devices.
     repaired: BTreeSet<Fingerprint>,
+    /// Those that have been given a session since they knew of none. A tree that no table has rows for would never take one.
+    tried_blank: BTreeSet<Fingerprint>,
 }
 
 impl Vigil {
@@ -65,11 +67,14 @@ impl Vigil {
         let (trees, clients): (Vec<_>, Vec<_>) = asked.into_iter().unzip();
         let briefings = ask_all_within(limit, clients, |client| client.briefing(None, Duration::ZERO))?;
         let mut dark = if is_full { fleet.trees() } else { self.dark.keys().copied().collect() };
-        let mut unsettled = BTreeSet::new();
+        let (mut unsettled, mut blank) = (BTreeSet::new(), BTreeSet::new());
         for (trees, briefing) in zip(trees, briefings) {
-            let Some(briefing) = briefing.ok().filter(|briefing| briefing.issued_unix_ms > 0) else {
+            let Ok(briefing) = briefing else { continue };
+            // A tree that has lost every disk stays dark until it gets a session.
+            if briefing.issued_unix_ms == 0 {
+                blank.extend(&briefing.unsettled_trees & &trees);
                 continue;
-            };
+            }
             dark = &dark - &trees;
             if own.contains(&(briefing.issued_unix_ms, briefing.session).into()) {
                 unsettled.extend(&briefing.unsettled_trees & &trees);
@@ -77,10 +82,12 @@ impl Vigil {
         }
         let now = *self.looked_at.insert(Instant::now());
         self.repaired.retain(|tree| !dark.contains(tree));
+        self.tried_blank.retain(|tree| !is_full || dark.contains(tree));
         self.dark.extend(dark.into_iter().map(|tree| (tree, now)));
         self.dark.retain(|_, at| now < *at + ASK_EVERY);
-        let returned =
-            BTreeSet::from_iter(unsettled.iter().copied().filter(|tree| self.dark.contains_key(tree)));
+        let is_back = |tree: &&Fingerprint| self.dark.contains_key(tree);
+        let mut returned = BTreeSet::from_iter(unsettled.iter().filter(is_back).copied());
+        returned.extend(blank.into_iter().filter(|&tree| self.tried_blank.insert(tree)));
         if !is_full {
             return Ok(returned);
         }

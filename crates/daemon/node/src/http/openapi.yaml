@@ -209,7 +209,7 @@ paths:
                   unix_s: { type: number, description: The time by which they judge forecasts. }
                   charges: { type: object, additionalProperties: { type: number }, description: "By device, from 0 to 1." }
                   loaded: { type: array, items: { type: array }, description: "Each bus and connection with a load in the last forecast, unless a session was asked about." }
-                  unsettled_trees: { type: array, items: { type: integer }, description: "The trees in which a bus's proof is void, or a bus is in doubt." }
+                  unsettled_trees: { type: array, items: { type: integer }, description: "The trees in which a bus's proof is void, a bus is in doubt, or one knows of no session." }
                   flows: { type: object, additionalProperties: { $ref: "#/components/schemas/Flow" }, description: "By bus, in the session that was asked about." }
                   caveats:
                     description: By bus, where that session's commit proves less than usual.
