@@ -23,6 +23,10 @@ use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, HostId, Instant, Measurement, Train};
 use feederwide_supervisor::{Answer, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A poll goes over every port. So a bus lets datagrams gather for a millisecond for each so many of its neighbours.
+const PORTS_PER_MILLISECOND: usize = 64;
 
 /// One run of one machine's process.
 ///
@@ -207,7 +211,8 @@ impl<T: Tap> Host<T> {
             self.tap.given_datagram(&config.site, controller, port);
             // Most datagrams of a train are copies, which change nothing.
             if origin.is_some() {
-                self.schedule.mark(Task::Controller(place));
+                let wait_ms = (config.site.neighbours.len() / PORTS_PER_MILLISECOND) as u64;
+                self.schedule.mark_within(Task::Controller(place), Duration::from_millis(wait_ms), now);
             }
             if controller.take_clock_jump() && !self.is_in_shard(from, shard) {
                 self.share_clock_jump(place, now);

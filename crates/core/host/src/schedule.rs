@@ -3,6 +3,7 @@
 use feederwide_model::Instant;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
 
 /// One of a host's state machines, by its bus's place or its block's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +48,15 @@ impl Schedule {
         if !std::mem::replace(&mut self.state(task).is_due, true) {
             self.due[usize::from(matches!(task, Task::Block(_)))].push_back(task);
         }
+    }
+
+    /// It has had an input that can `wait`.
+    pub fn mark_within(&mut self, task: Task, wait: Duration, now: Instant) {
+        if wait.is_zero() {
+            return self.mark(task);
+        }
+        let timer = self.state(task).timer.min(now + wait);
+        self.set_timer(task, Some(timer));
     }
 
     /// Marks the tasks whose timers have run out.
