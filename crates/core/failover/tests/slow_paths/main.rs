@@ -27,6 +27,7 @@ struct Fleet {
     held: BTreeMap<(usize, usize), Epoch>,
     stops: usize,
     datagrams: usize,
+    longest_bytes: usize,
     /// The host of each copy that has been stored.
     stores: Vec<usize>,
     /// The last of those, by host and bus.
@@ -63,6 +64,7 @@ impl Fleet {
             held: BTreeMap::new(),
             stops: 0,
             datagrams: 0,
+            longest_bytes: 0,
             stores: Vec::new(),
             rng,
         }
@@ -98,6 +100,7 @@ impl Fleet {
                     && !self.rng.random_bool(self.loss.powi(train.copies.into()))
                 {
                     self.datagrams += 1;
+                    self.longest_bytes = self.longest_bytes.max(datagram.len());
                     self.in_flight.push_back((self.now + self.delay, to, datagram));
                 }
             }

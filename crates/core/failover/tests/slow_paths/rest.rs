@@ -38,6 +38,18 @@ fn hosts_at_rest_send_few_datagrams_even_beside_dark_ones() {
 }
 
 #[test]
+fn hosts_wake_and_go_back_to_rest_with_nothing_but_beats() {
+    let mut fleet = Fleet::at_rest(21, 50, 0.0, 0);
+    fleet.longest_bytes = 0;
+    for (until, is_resting) in [(fleet.now, false), (Instant::NEVER, true)] {
+        fleet.rest_until(until);
+        fleet.run_for(Duration::from_secs(20));
+        assert!(fleet.hosts.iter().flatten().all(|host| host.is_resting() == is_resting));
+    }
+    assert!(fleet.longest_bytes <= 21, "{}", fleet.longest_bytes);
+}
+
+#[test]
 fn hosts_at_rest_keep_their_leases_through_a_jump_to_the_longest_delay_or_the_loss_of_a_minority() {
     for (count, before_ms) in SIZES.into_iter().flat_map(|count| [10, 300, 900].map(|ms| (count, ms))) {
         for (phase, is_jump) in (0..8).step_by(count as usize / 7).flat_map(|at| [(at, true), (at, false)]) {

@@ -120,3 +120,27 @@ fn a_pressed_link_with_steady_delays_repeats_soon_and_once_by_other_ways() {
     assert_eq!(tries_of_a_lost_value(Profile::Bursty, false), (1, 0));
     assert_eq!(tries_of_a_lost_value(Profile::Field, true), (1, 0));
 }
+
+#[test]
+fn an_end_suspects_its_path_until_a_value_that_went_by_no_other_way_is_acknowledged() {
+    let (mut pair, unhurried) = (Pair::settled(Profile::Lan), millis(60_000));
+    let is_suspect = |pair: &Pair| pair.ends[0].link.status(pair.now).suspect;
+    pair.ends[0].channel.set_loss(1.0);
+    pair.offer(0, 0, NEWS, URGENT);
+    pair.run(millis(4000));
+    pair.ends[0].channel.set_loss(0.0);
+    pair.run(millis(2_000_000));
+    assert!(is_suspect(&pair), "all that has arrived may have gone round");
+
+    pair.ends[0].channel.set_loss(1.0);
+    pair.offer(0, 1, NEWS, unhurried);
+    pair.run(millis(1));
+    pair.ends[0].channel.set_loss(0.0);
+    pair.run(millis(5000));
+    assert!(is_suspect(&pair), "so may a second try");
+
+    let before = pair.ends[0].sent_round;
+    pair.offer(0, 1, NEWS, unhurried);
+    pair.run(millis(60_000));
+    assert_eq!((is_suspect(&pair), pair.ends[0].sent_round), (false, before));
+}
