@@ -4,7 +4,7 @@ use feederwide_central::{Optimum, optimum, violation};
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::{BusSpec, Case, Conditions, Network, Problem};
 use feederwide_model::{
-    BusId, Connection, Device, DeviceId, DeviceKind, DeviceRange, Limit, Line, Power, Session,
+    BusId, Connection, Device, DeviceId, DeviceKind, DeviceRange, FlowLimit, Limit, Line, Power, Session,
 };
 
 /// A source at 1 pu and, behind one line, a load and 1 MW of solar at unity power factor. Energy costs 60, and
@@ -96,6 +96,46 @@ fn losses_never_earn_money() {
         let paid = (found.cost - 2.0 * energy_price) / losses_mw;
         assert!(found.is_exact && (paid / of_a_lost_mwh - 1.0).abs() < 1e-2, "{energy_price}: {paid}");
     }
+}
+
+/// From 1 pu down to a millionth of that, and from resistive to nearly reactive.
+fn extreme_lines() -> impl Iterator<Item = Line> {
+    let of_resistance = |r_pu| [0.0, 0.3, 1.0, 8.0].map(|x| Line { r_pu, x_pu: x * r_pu, i_max_pu: None });
+    (0..16).map(|n| 0.4f64.powi(n)).flat_map(of_resistance)
+}
+
+/// Behind a bound on export, a lost MWh earns what curtailing it would cost more.
+#[test]
+fn losses_that_earn_money_are_found_whatever_the_impedance() {
+    let no_flow = FlowLimit { import_max_mw: Some(0.0), export_max_mw: Some(0.0), ..FlowLimit::default() };
+    let mut wrong = Vec::new();
+    for (line @ Line { r_pu, x_pu, .. }, earned) in
+        extreme_lines().flat_map(|line| [0.005, 0.1, 2.0, 40.0].map(|earned| (line, earned)))
+    {
+        // With no real power at the source, the far end has the squared voltage `1 + (r² - x²) l`, and `l >= (x l)²`.
+        let rise = r_pu * r_pu - x_pu * x_pu;
+        let most_lost_mw = r_pu * (if rise < 0.0 { 0.19 } else { 0.21 } / rise.abs()).min(x_pu.powi(-2));
+        for sun_mw in [0.1, 0.19 / r_pu] {
+            let solar = Device::new(DeviceId(0), DeviceKind::Battery, sun_mw);
+            let devices = vec![Device { q_per_p: Some(0.0), cost_p: -1.0 - earned, ..solar }];
+            let far = BusSpec { devices, ..BusSpec::new(BusId(1), Some((BusId(0), line)), 0.9, 1.1) };
+            let network = Network::new(vec![BusSpec::new(BusId(0), None, 1.0, 1.0), far]).unwrap();
+            let conditions = Conditions {
+                energy_price: 0.0,
+                loss_price: 1.0,
+                loads: vec![Power::default(); 2],
+                ranges: vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: sun_mw }],
+                flow_limits: [(0, no_flow)].into(),
+                ..Conditions::default()
+            };
+            let found = optimum(&Problem::new(&network, &network.trees()[0], &conditions));
+            let expected = -earned * sun_mw.min(most_lost_mw);
+            let share = found.ok().flatten().map(|found| found.cost / expected);
+            let is_wrong = share.is_none_or(|share| (share - 1.0).abs() > 1e-3);
+            wrong.extend(is_wrong.then_some((line, earned, sun_mw, share)));
+        }
+    }
+    assert_eq!(wrong, []);
 }
 
 #[test]
