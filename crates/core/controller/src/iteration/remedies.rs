@@ -82,6 +82,11 @@ impl Iteration {
         self.strategy.takes_advice = wire_version >= 7;
     }
 
+    /// One swing can set off the search for the nearest miss, which then diverges. So a session gets a second attempt before that counts.
+    pub(super) fn must_start_over(&self) -> bool {
+        self.solver.has_lost_its_way() && self.strategy.restarts() == 0 && !self.is_deep()
+    }
+
     /// After it has taken back a guess in an open session.
     pub(super) fn note_withdrawn_guess(&mut self, now: Instant) {
         if self.solver.miss().is_some() {

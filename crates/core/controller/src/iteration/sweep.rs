@@ -46,9 +46,10 @@ impl Iteration {
 
     /// Between two rounds of a sweep: lets the solver's time pass, unless it is at rest. Returns whether it has use for another round.
     ///
-    /// That ends with the rest of the session's [speed-up](crate::time_scale), since one without a solution never comes to rest.
+    /// Multipliers then rise against responses that other hosts have had no time to renew. That suits an easy session, and makes
+    /// a hard one swing. So it ends at the first refinement, or with the rest of the session's [speed-up](crate::time_scale).
     pub fn skip_ahead(&mut self, urgency: Urgency, now: Instant) -> bool {
-        let may_skip = !self.is_deep() && self.time_scaler.may_speed_up(urgency, now);
+        let may_skip = self.coarse.share == 1.0 && self.time_scaler.may_speed_up(urgency, now);
         self.needs_step |= may_skip && self.solver.skip_ahead();
         may_skip && self.needs_step
     }

@@ -37,7 +37,7 @@ impl fmt::Display for Change {
         write!(out, "after {:.1} s it {}: ", self.age.as_secs_f64(), self.remedy)?;
         match self.reason {
             Some(obstacle) => obstacle.fmt(out),
-            None => out.write_str("they left no solution"),
+            None => out.write_str("it had found no solution"),
         }
     }
 }

@@ -196,3 +196,17 @@ fn a_message_is_read_only_if_it_is_whole() {
         assert_eq!(Message::decode(&[&bytes[..1], &f32::NAN.to_le_bytes(), &bytes[5..]].concat()), None);
     }
 }
+
+/// A source far below its nominal voltage stands in for a parent whose iterate has diverged, and come to rest there.
+#[test]
+fn an_iterate_that_has_collapsed_blames_no_voltage() {
+    for (source_pu, has_collapsed) in [(0.8, false), (0.3, true), (0.01, true)] {
+        let mut sites = chain::<BUSES>(None).map(|site| Site { wiring: Some(wiring(&site).into()), ..site });
+        let no_load = Phasors::repeat(1, source_pu.into());
+        sites[0].wiring = Some(Wiring { no_load, ..wiring(&sites[0]) }.into());
+        let row = Row::new(sites, false, |_| forecast(0.0)).run(40);
+        let is_blamed = (1..BUSES).any(|bus| row.solvers[bus].violation(BusId(bus as u64)).is_some());
+        let is_lost = row.solvers.iter().any(|solver| solver.has_lost_its_way());
+        assert_eq!((is_lost, is_blamed), (has_collapsed, !has_collapsed), "{source_pu} pu");
+    }
+}

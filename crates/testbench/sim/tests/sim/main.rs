@@ -35,6 +35,7 @@ mod planted_bugs;
 mod policy;
 mod polling;
 mod power_factor;
+mod price_jumps;
 mod provisional;
 mod ranges;
 mod real_layout;

@@ -34,6 +34,7 @@ pub(super) struct Solved<const D: usize> {
     /// Of the bus and all below it.
     demand: Response<D>,
     current_limits: Response<D>,
+    is_plausible: bool,
 }
 
 impl<const D: usize> Iterate<D> {
@@ -46,7 +47,7 @@ impl<const D: usize> Iterate<D> {
         let mut problem = self.subproblem(task, legs, &devices, penalties, &children);
         let mut point = std::mem::replace(&mut self.point, Point::flat(&wiring.no_load, 0));
         let solved = self.solve(&mut problem, feed.as_mut(), &mut point);
-        self.point = point;
+        (self.point, self.has_diverged) = (point, !solved.is_plausible);
         self.outlay = Outlay {
             loss_mw: wiring.branch.as_ref().map_or(0.0, |branch| loss_mw(branch, &self.point.demand)),
             margin_price: penalties.margin_price(&self.point.supply, &self.point.demand),
@@ -99,7 +100,7 @@ impl<const D: usize> Iterate<D> {
         loop {
             let mut supply = feed.as_deref().map_or(problem.above.into(), Feed::supply);
             problem.above = supply.linear;
-            problem.solve(point);
+            let is_plausible = problem.solve(point);
             let spread = self.damping.spread(&self.premiums_at(&point.supply), self.scales.prices);
             let demand = problem.demand_about(point, spread);
             let current_limits = problem.penalties.current_tangent(&point.demand);
@@ -110,7 +111,7 @@ impl<const D: usize> Iterate<D> {
             {
                 (feed.parent, round) = (parent, round + 1);
             } else {
-                return Solved { supply, demand, current_limits };
+                return Solved { supply, demand, current_limits, is_plausible };
             }
         }
     }
