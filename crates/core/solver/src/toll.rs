@@ -240,7 +240,7 @@ impl TollState {
         let Some(Window { bound, .. }) = task.spread.window else { return false };
         let is_shut = toll.most_mw[way(bound)] > bound.most_mw + bound.tolerance_mw / 2.0;
         let price = if is_shut { bound.kind.sign() * f64::INFINITY } else { toll.at(flow_mw) };
-        self.window.review(task, scales, price, elapsed_s)
+        self.window.review(task, scales, price, flow_mw, elapsed_s)
     }
 
     /// What the proof's whole allowance costs its window, or would.

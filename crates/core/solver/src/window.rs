@@ -1,7 +1,7 @@
 //! Keeps the [`Window`] of a rating, by a [toll](crate::toll) on its line's real power.
 //!
 //! That is [room](crate::room) like any other. It has the same price and the same patience. But the last of it is often far dearer
-//! than the rest, and without a window a line can be overloaded by its whole rating. So it is given up a part at a time.
+//! than the rest, and without a window a line can be overloaded by its whole rating. So it retreats only to the flow that the devices have reached.
 
 use crate::room::{PATIENCE_S, Room, keeps_allowance, price_of_room, wastefulness};
 use crate::scale::Scales;
@@ -11,38 +11,54 @@ use feederwide_model::{Leg, Limit, Power, Window};
 /// A window has given way once its toll is this share of its price.
 const GIVEN_WAY: f64 = 0.9;
 
-/// The shares of its rating by which it has retreated, each time that it gives way. After the last it is dropped.
-const RETREATS: [f64; 4] = [0.0, 0.04, 0.16, 0.48];
+/// It retreats beyond that flow by this share of its rating, each time that it gives way. After the last it is dropped.
+const RETREATS: [f64; 3] = [0.02, 0.08, 0.32];
 
 /// What a bus keeps of its window in one session.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WindowState {
-    /// How long its toll has been too dear.
-    short_s: f64,
-    /// How often that has outlasted its patience.
+    /// While its toll is too dear: the least that it has lacked...
+    least_mw: Option<f64>,
+    /// ...and for how long that has not fallen.
+    stuck_s: f64,
+    /// How often that has outlasted its patience...
     retreats: usize,
+    /// ...and how far it has gone back in all.
+    retreat_mw: f64,
 }
 
 impl WindowState {
     /// What is left of this `window`.
     pub fn left_of(&self, mut window: Window) -> Option<Window> {
-        let retreat_mw = RETREATS.get(self.retreats)? * window.rating_pu * window.mw_per_pu;
-        window.bound.most_mw += retreat_mw - std::mem::replace(&mut window.retreat_mw, retreat_mw);
-        Some(window)
+        window.bound.most_mw += self.retreat_mw - std::mem::replace(&mut window.retreat_mw, self.retreat_mw);
+        (self.retreats <= RETREATS.len()).then_some(window)
     }
 
-    /// After a step that has found this `toll`. Returns whether it needs another.
-    pub fn review(&mut self, task: Task, scales: &Scales, toll: f64, elapsed_s: f64) -> bool {
-        let Some(window) = task.spread.window else { return false };
-        let is_dear = window.bound.kind.sign() * toll
-            > GIVEN_WAY * price_of_room(task.approach) * scales.prices.typical;
+    /// After a step that has found this `toll` at this flow. Returns whether it needs another.
+    pub fn review(&mut self, task: Task, scales: &Scales, toll: f64, flow_mw: f64, elapsed_s: f64) -> bool {
+        let Some(window @ Window { bound, .. }) = task.spread.window else { return false };
+        let is_dear =
+            bound.kind.sign() * toll > GIVEN_WAY * price_of_room(task.approach) * scales.prices.typical;
         let is_wasteful =
-            window.bound.kind == Limit::Export && wastefulness(task, scales, Power { p: toll, q: 0.0 }) > 1.0;
-        self.short_s = if is_dear || is_wasteful { self.short_s + elapsed_s } else { 0.0 };
-        if self.short_s > PATIENCE_S {
-            (self.short_s, self.retreats) = (0.0, self.retreats + 1);
+            bound.kind == Limit::Export && wastefulness(task, scales, Power { p: toll, q: 0.0 }) > 1.0;
+        if !is_dear && !is_wasteful {
+            (self.least_mw, self.stuck_s) = (None, 0.0);
+            return false;
         }
-        is_dear || is_wasteful
+        let lacking_mw = (bound.kind.sign() * flow_mw - aim_mw(task, scales, window)).max(0.0);
+        // One step can outlast the patience, and the devices beyond may not have answered the toll yet.
+        if self.least_mw.is_some_and(|least_mw| lacking_mw > least_mw - bound.tolerance_mw) {
+            self.stuck_s += elapsed_s;
+        }
+        let least_mw =
+            *self.least_mw.insert(self.least_mw.map_or(lacking_mw, |least_mw| least_mw.min(lacking_mw)));
+        if self.stuck_s > PATIENCE_S {
+            let further_mw =
+                RETREATS.get(self.retreats).unwrap_or(&0.0) * window.rating_pu * window.mw_per_pu;
+            let retreat_mw = self.retreat_mw + least_mw + further_mw;
+            *self = Self { retreats: self.retreats + 1, retreat_mw, ..Self::default() };
+        }
+        true
     }
 }
 

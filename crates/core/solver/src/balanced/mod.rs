@@ -309,11 +309,12 @@ impl Iterate {
         let sum = demand.z.abs().max(voltage_multiplier.abs()).max(f64::MIN_POSITIVE);
         let part = (voltage_multiplier.abs() / sum).max(LEAST_PART);
         let premium = self.premium(step);
+        let waste = wastefulness(task, &self.scales, Power { p: premium.x, q: premium.y });
         self.limits.update(
             penalties,
             &self.scales,
-            [supply.z, wastefulness(task, &self.scales, Power { p: premium.x, q: premium.y })],
-            [current, self.point.magnitudes().1],
+            [supply.z, waste],
+            [current, self.point.magnitudes().1, waste],
             [part * allowance, allowance],
             step.elapsed_s,
         )

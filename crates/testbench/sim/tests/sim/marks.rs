@@ -133,7 +133,6 @@ fn an_exporting_line_keeps_room_for_a_fall_of_its_voltage() {
 
 /// The one phase that binds bears the price of curtailing all three, and so it looks as if wasting power paid.
 #[test]
-#[should_panic(expected = "less power would protect it")]
-fn known_issue_a_rating_that_curtails_a_three_phase_inverter_on_one_phase_keeps_no_room() {
+fn a_rating_that_curtails_a_three_phase_inverter_on_one_phase_keeps_its_room() {
     assert_eq!(marks_of_an_exporting_line("123", 40.0), [], "less power would protect it");
 }

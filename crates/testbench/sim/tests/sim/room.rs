@@ -292,7 +292,7 @@ fn so_does_one_of_an_unbalanced_feeder_that_could_import_too_much() {
 /// The line carries 80 kW. Without any window the load would take 120.
 #[test]
 fn a_window_that_is_just_out_of_reach_is_given_up_only_in_part() {
-    for (least_kw, most_kw) in [(81.0, 84.0), (86.0, 94.0)] {
+    for (least_kw, most_kw) in [(81.0, 84.0), (86.0, 90.0), (96.0, 100.0)] {
         let record = committed(&load_behind_a_plant(least_kw), &losing(0, 2));
         let told = record.setpoints.iter().find(|row| row.session.0 == 3 && row.device.0 == 1).unwrap();
         assert!(-told.setpoint.p < most_kw / 1e3, "{told:?}");
