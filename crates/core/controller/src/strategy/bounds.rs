@@ -11,8 +11,14 @@ use feederwide_certificate::{Search, Tactics};
 /// Each with its name for the log. Legs are stiffened only where the votes are cast on stale prices.
 const WAYS: [(&str, Tactics); 3] = [
     ("searches for multipliers", Tactics { stiffens_legs: true, ..Tactics::USUAL }),
-    ("keeps the solver's multipliers", Tactics { search: Search::None, ..Tactics::USUAL }),
-    ("pairs legs, and searches longer", Tactics { pairs_legs: true, search: Search::Long, ..Tactics::USUAL }),
+    (
+        "keeps the solver's multipliers",
+        Tactics { search: Search::None, narrows_regions: true, ..Tactics::USUAL },
+    ),
+    (
+        "pairs legs, and searches longer",
+        Tactics { pairs_legs: true, search: Search::Long, narrows_regions: true, ..Tactics::USUAL },
+    ),
 ];
 
 /// One bus's part in that.

@@ -55,6 +55,12 @@ impl Strategy {
         let of_cost = answer.and_then(|answer| match finding {
             Some(Finding::NoLowerBound(_)) => Some(answer),
             Some(Finding::Gap(_)) => Some(answer * GAP_PATIENCE),
+            // A narrow region can stop the votes before they reach the centre, so any bus may then move on.
+            Some(Finding::RegionLeft { .. } | Finding::Unsettled(_))
+                if self.bounds.way().1.narrows_regions =>
+            {
+                Some(answer * GAP_PATIENCE)
+            }
             _ => None,
         });
         self.bounds.ladder.follow(of_cost.filter(|_| situation.site.wiring.is_some()), now);

@@ -23,9 +23,7 @@ use findings::Change;
 use guesses::Attempt;
 use ladder::Ladder;
 use std::time::Duration;
-use timetable::{
-    DEEP_STRAINED_PREMIUM, INSISTING, RANGE_PATIENCE, REVIEWS, SECOND_TRY, SETTLING, STEP_PATIENCE, THIRD_TRY,
-};
+use timetable::{INSISTING, LAST_RESORT, REVIEWS, SECOND_TRY, SETTLING, THIRD_TRY};
 
 /// A remedy costs some of the bound, or time. So one is given up after it has proved so many sessions in a row.
 const REMEMBERED_SESSIONS: u8 = 6;
@@ -77,7 +75,7 @@ pub(crate) struct Strategy {
     /// What stood in the way of the last attempt to vote.
     obstacle: Option<Obstacle>,
     changes: Vec<Change>,
-    /// Whether this session was still open after [`STEP_PATIENCE`].
+    /// Whether this session was still open after [`LAST_RESORT`].
     is_slow: bool,
     /// Whether that calls for no retreat: the one before was as slow and was committed, or the steppers are searching.
     may_be_slow: bool,
@@ -175,11 +173,10 @@ impl Strategy {
         let review = REVIEWS.get(tried.review + 1).filter(|_| has_ranges);
         [
             last_wait.map(|age| (time.of_tree(age), Remedy::StopWaiting)),
-            holds.then(|| (time.of_tree(REVIEWS[1].from), Remedy::HoldRoom)),
+            holds.then(|| (time.of_tree(REVIEWS[1]), Remedy::HoldRoom)),
             narrows.then_some((narrowing, Remedy::NarrowEdges)),
             reset.map(|&age| (age, Remedy::ResetMultipliers)),
-            review
-                .map(|next| (time.postponed(next.from), Remedy::ReviewRanges { is_late: next.from == LATE })),
+            review.map(|&next| (time.postponed(next), Remedy::ReviewRanges { is_late: next == LATE })),
         ]
         .into_iter()
         .flatten()
@@ -188,7 +185,7 @@ impl Strategy {
 
     /// When the steppers of an open session give up their new positions.
     pub fn retreat_at(&self) -> Instant {
-        self.time.at_age(STEP_PATIENCE)
+        self.time.at_age(LAST_RESORT)
     }
 
     /// Notes whether that time `has_come`, and returns whether they are to retreat.
@@ -224,7 +221,7 @@ impl Strategy {
 
     fn room_price(&self) -> RoomPrice {
         let insists = !self.time.is_deep && self.time.settles_within(INSISTING) && self.room.step == 0;
-        match REVIEWS[self.tried.review].from {
+        match REVIEWS[self.tried.review] {
             age if age < INSISTING && insists => RoomPrice::Insistent,
             age if age > LATE && self.time.settles_within(age) => RoomPrice::Cheap,
             _ => RoomPrice::Usual,
@@ -235,7 +232,7 @@ impl Strategy {
     pub fn approach(&self, site: &Site) -> Approach {
         Approach {
             room_price: self.room_price(),
-            shortfall: if REVIEWS[self.tried.review].from < RANGE_PATIENCE {
+            shortfall: if REVIEWS[self.tried.review] < LAST_RESORT {
                 self.shortfall.steps(None)
             } else {
                 Approach::MOST_SHORTFALL
@@ -245,35 +242,27 @@ impl Strategy {
         }
     }
 
-    /// The premium below which an inverter is taken to keep the cap that its case gives it.
-    pub fn strained_premium(&self) -> f64 {
-        let premium = REVIEWS[self.tried.review.max(usize::from(!self.may_guess()))].strained_premium;
-        if self.time.is_deep { premium.min(DEEP_STRAINED_PREMIUM) } else { premium }
-    }
-
     /// Whether the session has reached its first review of the ranges.
     pub fn has_reviewed(&self) -> bool {
         self.tried.review > 0
     }
 
-    /// The tactics for a vote that has these by the timetable.
-    pub fn tactics(&self, site: &Site, staged: Tactics) -> Tactics {
-        let Tactics { pairs_legs, stiffens_legs, search, .. } = self.bounds.way().1;
+    /// The tactics that its findings call for.
+    pub fn tactics(&self, site: &Site) -> Tactics {
+        let way = self.bounds.way().1;
         // A curve's dead band would widen too.
         let unasked = if self.time.is_deep && !site.has_curves() { UNASKED_WIDENING } else { 0 };
-        let (widening, stiffens_legs) =
-            (self.widening.steps(None).max(unasked), stiffens_legs && self.is_one_way());
-        Tactics { widening, pairs_legs, stiffens_legs, search, ..staged }
+        Tactics {
+            widening: self.widening.steps(None).max(unasked),
+            stiffens_legs: way.stiffens_legs && self.is_one_way(),
+            narrows_regions: way.narrows_regions && !self.time.is_deep,
+            ..way
+        }
     }
 
     /// The steps of advice that those depend on.
     pub fn steps_for_votes(&self) -> [u8; 2] {
         [self.widening.steps(None), self.bounds.ladder.step]
-    }
-
-    /// Whether its session may still be solved for a [guess](guesses).
-    fn may_guess(&self) -> bool {
-        self.attempt.restarts == 0
     }
 
     /// How often it has begun again.
