@@ -43,9 +43,7 @@ const SHORTFALL_SHARE: f64 = 0.015;
 /// A bound is blamed once it has been missed for so long, at a toll of so many typical prices.
 const PATIENCE_S: f64 = 6.0;
 const HOPELESS_TOLL: f64 = 20.0;
-/// The room that is still lacking after so long at such a toll is given up...
-const ROOM_PATIENCE_S: f64 = 1.0;
-/// ...with this share of the subtree's size, which lets the toll fall again.
+/// The room that goes on lacking at such a toll is given up with this share of the subtree's size, which lets the toll fall again.
 const RELIEF_SHARE: f64 = 0.01;
 
 /// The toll as a function of the flow, for one step.
@@ -208,7 +206,7 @@ impl TollState {
             has_failed && wanted_mw > 0.0 && bound.kind == Limit::Export && price > NEARLY_WASTEFUL;
         if is_wasteful {
             room.kept_mw = Some(0.0);
-        } else if room.short_s > ROOM_PATIENCE_S {
+        } else if room.short_s > crate::room::PATIENCE_S {
             (room.kept_mw, room.short_s) = (Some((left_mw - RELIEF_SHARE * size).max(0.0)), 0.0);
         }
         let excess_mw = |allowances| swing(task, bound).with_allowance(allowances) - left_mw;

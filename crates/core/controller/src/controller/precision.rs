@@ -7,17 +7,9 @@
 
 use super::Controller;
 use feederwide_model::Instant;
-use std::time::Duration;
 
 /// The coarseness after each number of refinements. Any more leave it at 0.
 const COARSENESS: [f64; 3] = [1.0, 0.25, 0.0625];
-
-/// An answer to a failed attempt needs a round trip, and the waits for sweeps and waves on its way.
-const CROSSINGS: u32 = 2;
-const WAITS: Duration = Duration::from_secs(1);
-
-/// The first wire version that carries refinements.
-const REFINING_VERSION: u8 = 7;
 
 impl Controller {
     /// How much news and drift the bus lets pass, from 1 down to 0.
@@ -32,7 +24,7 @@ impl Controller {
         self.voting.agreement.has_instant_links()
             && self.site.wiring.is_some()
             && !self.iteration.is_deep()
-            && self.tree_wide.wire_version() >= REFINING_VERSION
+            && self.iteration.strategy().takes_advice
     }
 
     /// Refines the session if the bus's proof has failed for too long. Returns when to come back.
@@ -44,7 +36,7 @@ impl Controller {
         let former = self.failing_since.take().filter(|&(then, _)| then == stage);
         self.failing_since = agreement.is_obstructed().then(|| former.unwrap_or((stage, now)));
         let (_, since) = self.failing_since.filter(|_| is_coarse)?;
-        let due = since + self.iteration.time_left().crossing.unwrap_or_default() * CROSSINGS + WAITS;
+        let due = since + self.iteration.time_left().answering()?;
         if due <= now {
             self.voting.agreement.refine();
         }

@@ -77,11 +77,6 @@ impl Iteration {
         self.needs_step = true;
     }
 
-    /// Takes the newest wire version that all the hosts of its tree speak.
-    pub fn set_tree_version(&mut self, wire_version: u8) {
-        self.strategy.takes_advice = wire_version >= 7;
-    }
-
     /// One swing can set off the search for the nearest miss, which then diverges. So a session gets a second attempt before that counts.
     pub(super) fn must_start_over(&self) -> bool {
         self.solver.has_lost_its_way() && self.strategy.restarts() == 0 && !self.is_deep()

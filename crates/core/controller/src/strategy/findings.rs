@@ -5,19 +5,18 @@
 //! | a limit fails for the ranges | the branch that it came from | declares a [shortfall](feederwide_model::Approach::shortfall) |
 //! | the ranges leave a region | the branch that is cramped | [widens](feederwide_certificate::Tactics::widening) its regions |
 //! | no lower bound, or a gap | an unbalanced tree | tries its next [way](super::bounds) to a bound |
+//! | a limit or a region, with margins or best effort | the same | the same, since the ways differ in their regions |
 //! | inexact, with room | the tree | stops insisting on room |
 
 use super::branches::ANSWERING;
 use super::timetable::INSISTING;
-use super::{Situation, Strategy};
+use super::{Situation, Strategy, gains_by_narrow_regions};
 use crate::voting::Failing;
 use feederwide_certificate::{Finding, Obstacle};
 use feederwide_model::{Advice, Instant, Port, RoomPrice};
 use std::fmt;
 use std::time::Duration;
 
-/// An inexact relaxation ends the insisting once it has lasted as long in the solver's time, and at least for this long.
-const LEAST_INSISTING: Duration = Duration::from_secs(2);
 /// A gap usually closes as the iterate settles, so it must last this many times as long as a missing bound.
 const GAP_PATIENCE: u32 = 2;
 /// A session keeps only its first so many changes.
@@ -52,12 +51,13 @@ impl Strategy {
     ) {
         // Nothing would come back in time in a deep tree, nor reach beyond a host of release 0.4.0.
         let answer = self.time.answering().filter(|_| self.takes_advice && !self.time.is_deep);
+        let may_be_for_width = gains_by_narrow_regions(situation.site) || self.bounds.way().1.narrows_regions;
         let of_cost = answer.and_then(|answer| match finding {
             Some(Finding::NoLowerBound(_)) => Some(answer),
             Some(Finding::Gap(_)) => Some(answer * GAP_PATIENCE),
-            // A narrow region can stop the votes before they reach the centre, so any bus may then move on.
-            Some(Finding::RegionLeft { .. } | Finding::Unsettled(_))
-                if self.bounds.way().1.narrows_regions =>
+            // Regions of either width can stop the votes before they reach the centre, so any bus may then move on.
+            Some(Finding::Limit { .. } | Finding::RegionLeft { .. } | Finding::Unsettled(_))
+                if may_be_for_width =>
             {
                 Some(answer * GAP_PATIENCE)
             }
@@ -67,7 +67,8 @@ impl Strategy {
 
         let is_inexact =
             matches!(finding, Some(Finding::Inexact { .. })) && self.room_price() == RoomPrice::Insistent;
-        let insisting = (INSISTING / situation.time_scale).max(LEAST_INSISTING);
+        // That must last as long in the solver's time.
+        let insisting = (INSISTING / situation.time_scale).max(self.time.answering().unwrap_or_default());
         let of_inexact = self.time.settling().filter(|_| is_inexact).map(|time| time.max(insisting));
         self.room.follow(of_inexact.filter(|_| has_ranges), now);
 

@@ -23,7 +23,7 @@ use findings::Change;
 use guesses::Attempt;
 use ladder::Ladder;
 use std::time::Duration;
-use timetable::{INSISTING, LAST_RESORT, REVIEWS, SECOND_TRY, SETTLING, THIRD_TRY};
+use timetable::{INSISTING, LAST_RESORT, REVIEWS, SECOND_TRY, THIRD_TRY};
 
 /// A remedy costs some of the bound, or time. So one is given up after it has proved so many sessions in a row.
 const REMEMBERED_SESSIONS: u8 = 6;
@@ -101,7 +101,7 @@ impl Strategy {
             takes_advice: false,
             attempt: Attempt::default(),
             tried: Tried::default(),
-            shortfall: Branches::from(now + SETTLING),
+            shortfall: Branches::from(now + INSISTING),
             widening: Branches::default(),
             room: Ladder::default(),
             bounds: Bounds::default(),
@@ -127,7 +127,7 @@ impl Strategy {
 
     /// For each forecast of the session, a provisional one too.
     pub fn begin_forecast(&mut self, now: Instant) {
-        self.shortfall = Branches::from(now + SETTLING);
+        self.shortfall = Branches::from(now + INSISTING);
         self.room = Ladder::default();
         self.bounds.ladder.follow(None, now);
         self.tried.has_narrowed = false;
@@ -255,7 +255,7 @@ impl Strategy {
         Tactics {
             widening: self.widening.steps(None).max(unasked),
             stiffens_legs: way.stiffens_legs && self.is_one_way(),
-            narrows_regions: way.narrows_regions && !self.time.is_deep,
+            narrows_regions: way.narrows_regions && gains_by_narrow_regions(site) && !self.time.is_deep,
             ..way
         }
     }
@@ -282,4 +282,9 @@ impl Strategy {
     pub fn take_going_back(&mut self) -> bool {
         self.attempt.take_restart()
     }
+}
+
+/// Whether the errors of its legs' tangents count against a margin or a declared excess, and not only against a limit's tolerance.
+fn gains_by_narrow_regions(site: &Site) -> bool {
+    site.wiring.is_some() && (site.softness.has_margin() || site.softness.is_best_effort)
 }

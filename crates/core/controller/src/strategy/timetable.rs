@@ -3,9 +3,8 @@
 use feederwide_model::LATE;
 use std::time::Duration;
 
-/// Until this age of a session, most conditions on the ranges fail only because the iterate has not settled.
-pub(super) const SETTLING: Duration = Duration::from_secs(7);
 /// Until this age, a tree that has time for a second try gives up no room on a guess that its cost cannot be proved.
+/// Most conditions on the ranges fail until then only because the iterate has not settled.
 pub(super) const INSISTING: Duration = Duration::from_secs(10);
 /// The age at which a small tree resets its multipliers, and narrows the corners of its margins.
 pub(super) const SECOND_TRY: Duration = Duration::from_secs(25);
@@ -21,16 +20,21 @@ pub(crate) const GIVING_UP_COST: Duration = Duration::from_secs(50);
 pub(super) const REVIEWS: [Duration; 6] =
     [Duration::ZERO, Duration::from_secs(5), INSISTING, LATE, Duration::from_secs(22), LAST_RESORT];
 
-/// A *stage* is the time for which a late session's votes round coarse steps in one way.
-const STAGE: Duration = Duration::from_secs(4);
+/// The ages from which a session's votes are made otherwise, each with how many times the usual doubt they have at a margin's edge.
+/// An estimate can rest a little off the truth there, and no finding tells that from one that has yet to settle.
+pub(crate) const STAGES: [(Duration, f64); 7] = [
+    (LATE, 1.0),
+    (Duration::from_secs(19), 3.0),
+    (Duration::from_secs(22), 8.0),
+    (SECOND_TRY, 1.0),
+    (Duration::from_secs(31), 1.0),
+    (LAST_RESORT, 1.0),
+    (GIVING_UP_COST, 50.0),
+];
 
-/// The ages from which its votes are made otherwise.
-pub(crate) fn stages() -> impl Iterator<Item = Duration> {
-    (0..).map(|stage| LATE + STAGE * stage).take_while(|age| *age <= LAST_RESORT).chain([GIVING_UP_COST])
-}
-
-/// On an unbalanced feeder, what relieves one phase can take another past its limit. So the stages after the first try other
-/// roundings than the safe one. This counts those.
+/// On an unbalanced feeder, what relieves one phase can take another past its limit. So the stages between the first and the last
+/// resort try other roundings than the safe one. This counts those.
 pub(crate) fn rounding_trial(age: Duration) -> Option<u64> {
-    (LATE + STAGE..LAST_RESORT).contains(&age).then(|| (age - LATE).div_duration_f64(STAGE) as u64)
+    let later = STAGES.iter().skip(1).filter(|(from, _)| *from <= age).count();
+    (later > 0 && age < LAST_RESORT).then_some(later as u64)
 }

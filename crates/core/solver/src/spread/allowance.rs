@@ -20,12 +20,6 @@ const BALANCED_WAYS: f64 = 2.0;
 /// But a voltage is off by this share of the whole way, times the square of how far the voltages can move.
 const BEND_PER_PU2: f64 = 2.0;
 
-/// Merging conditions gives away a greater share of a short way, up to so many tolerances.
-const MERGING_SHARE: f64 = 0.5;
-const MERGING_TOLERANCES: f64 = 1.5;
-/// An unbalanced feeder allows for this much of that.
-const UNBALANCED_MERGING: f64 = 0.4;
-
 /// How far a phasor may move.
 pub struct Move {
     /// Its magnitude, towards a limit.
@@ -35,29 +29,26 @@ pub struct Move {
     /// How much further a current may rise, since the same power takes more of it at a lower voltage.
     further: f64,
     kind: Limit,
-    /// One tolerance of its limit, if that binds.
-    tolerance: f64,
 }
 
 impl Move {
     /// What the proof needs beyond the `exact` swing, where voltages can move by `voltage_pu`.
     pub fn allowance(&self, site: &Site, voltage_pu: f64, exact: f64) -> f64 {
-        let (of_errors, merging) = match site.wiring {
+        let of_errors = match site.wiring {
             Some(_) => {
                 let ways =
                     (voltage_pu + voltage_pu.min(DOUBLED_PU)) * self.farthest + voltage_pu * self.outward;
-                (SHARE * self.farthest + UNBALANCED_SHARE_PER_PU * ways, UNBALANCED_MERGING)
+                SHARE * self.farthest + UNBALANCED_SHARE_PER_PU * ways
             }
             None => {
                 let way = self.farthest.min(BALANCED_WAYS * self.outward);
-                ((SHARE + BALANCED_SHARES_PER_PU[self.kind as usize] * voltage_pu) * way, 0.0)
+                (SHARE + BALANCED_SHARES_PER_PU[self.kind as usize] * voltage_pu) * way
             }
         };
         let of_bends =
             if self.kind == Limit::Current { 0.0 } else { BEND_PER_PU2 * voltage_pu.powi(2) * self.farthest };
-        let of_merges = (MERGING_SHARE * self.farthest).min(MERGING_TOLERANCES * self.tolerance);
         let further = (self.further - (exact - self.outward).max(0.0)).max(0.0);
-        of_bends.max(of_errors) + merging * of_merges + further + given_away(site, self.outward, exact)
+        of_bends.max(of_errors) + further + given_away(site, self.outward, exact)
     }
 }
 
@@ -80,16 +71,13 @@ pub fn moves(
     let greatest = (magnitude + more).max(less - magnitude).hypot(aside);
     let farthest = farthest(&voltage);
     Limit::ALL.map(|kind| match kind {
-        Limit::VoltageHigh => Move { kind, outward: up, farthest, further: 0.0, tolerance: kind.tolerance() },
-        Limit::VoltageLow => {
-            Move { kind, outward: down, farthest, further: 0.0, tolerance: kind.tolerance() }
-        }
+        Limit::VoltageHigh => Move { kind, outward: up, farthest, further: 0.0 },
+        Limit::VoltageLow => Move { kind, outward: down, farthest, further: 0.0 },
         _ => Move {
             kind,
             outward: greatest - magnitude,
             farthest: more.max(less).hypot(aside) + magnitude * farthest,
             further: magnitude * down,
-            tolerance: greatest * kind.tolerance(),
         },
     })
 }
