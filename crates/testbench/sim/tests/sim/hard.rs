@@ -73,7 +73,8 @@ fn a_guess_that_makes_waste_pay_is_taken_back_at_once() {
 #[test]
 fn a_limit_that_goes_on_failing_under_best_effort_narrows_the_regions() {
     let mut member = Member::numbered(8400);
-    member.recipe = Recipe { buses: 50, depth: 12, sessions: 1, shape: Default::default(), ..member.recipe };
+    let shape = Recipe::default().shape;
+    member.recipe = Recipe { buses: 50, depth: 12, sessions: 1, shape, ..member.recipe };
     member.quirks.retain(|quirk| *quirk != Quirk::Forest);
     let case = member.build().unwrap().unbalanced(8400).with_sized_margins();
     let after_s = decided_s(&case, 8400, Options { policy: Policy::BestEffort, ..Options::default() });
