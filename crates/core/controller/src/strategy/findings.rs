@@ -159,6 +159,21 @@ mod tests {
     }
 
     #[test]
+    fn a_dear_guess_goes_only_once_the_cost_is_found_wanting() {
+        let (site, start) = (Site::new(BusId(1)), Instant::default());
+        let mut strategy = Strategy { takes_advice: true, ..Strategy::new(start) };
+        let before = strategy.strained_premium();
+        strategy.hear(0, Advice { bound_tries: 1, ..Advice::default() });
+        let advised = strategy.strained_premium();
+        strategy.begin_session(true, false, start);
+        assert_eq!([before, advised, strategy.strained_premium()], [-100.0, -1.0, -100.0]);
+        assert!(
+            !strategy.tactics(&site).narrows_regions,
+            "a site without priced limits gains nothing by that"
+        );
+    }
+
+    #[test]
     fn a_region_that_stays_too_narrow_widens_only_its_branch_also_in_the_next_session() {
         let (site, start) = (Site::new(BusId(1)), Instant::default());
         let situation = Situation { site: &site, has_ranges: true, names_ranges: true, time_scale: 1 };

@@ -8,6 +8,29 @@
 //! advice. Each bus that hears of it does the same, and takes back its own guesses. It then takes no iterate from a neighbour
 //! that has yet to go back. Only a device that comes back later can call for that again.
 
+use super::Strategy;
+use super::timetable::{INSISTING, REVIEWS};
+
+/// No guess at a silent device is worth a greater premium than this, in typical prices. That is over three times the price of
+/// room, and far below where a multiplier counts as having run away.
+const DEAREST_GUESS: f64 = 100.0;
+/// Wasting power pays from about one typical price on. A deep tree's prices swing for so long that only this many tell anything.
+const DEEP_WASTEFUL_GUESS: f64 = 5.0;
+
+impl Strategy {
+    /// The premium, in typical prices, below which an inverter is taken to keep the cap that its case gives it.
+    ///
+    /// A dear guess keeps limits for which room would be given up, and can often be proved. So it goes only once the cost is found wanting.
+    pub fn strained_premium(&self) -> f64 {
+        let is_wanting = self.bounds.has_climbed() || self.room.step > 0 || self.restarts() > 0;
+        match is_wanting || REVIEWS[self.tried.review] >= INSISTING {
+            false => -DEAREST_GUESS,
+            true if self.time.is_deep => -DEEP_WASTEFUL_GUESS,
+            true => -1.0,
+        }
+    }
+}
+
 /// A session without a solution needs the rest of its time to name the limit at fault.
 const MOST_RESTARTS: u8 = 3;
 

@@ -1,14 +1,12 @@
 //! No guess and no dark site fails a session that has a solution, or makes it wait for the last resorts.
 
-use crate::{passed, script, with_script};
+use crate::passed;
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_family::{Member, Quirk};
-use feederwide_grid::Case;
-use feederwide_grid::generate::{Recipe, generate_region, region_depth};
+use feederwide_grid::generate::Recipe;
 use feederwide_model::Policy;
 use feederwide_sim::{Hardship, Options, Verdict};
 use rayon::prelude::*;
-use std::time::Duration;
 
 fn assert_decided_within(hardship: Hardship, seeds: impl IntoParallelIterator<Item = u64>, within_s: f64) {
     seeds.into_par_iter().for_each(|seed| {
@@ -50,25 +48,6 @@ fn a_tree_soon_finds_its_way_to_a_lower_bound_and_remembers_it() {
     assert!(times[0] < 10.0 && times[3] < 2.0, "{times:?}");
 }
 
-/// When the last session was decided, on six machines in the real layout.
-fn decided_s(case: &Case, seed: u64, options: Options) -> f64 {
-    let (links, layout, period) = (Profile::Bursty, LinkLayout::Real, Duration::from_secs(62));
-    let options = Options { links, layout, machines: Some(6), witnesses: true, period, seed, ..options };
-    let sessions = passed(case, &options).summary.sessions;
-    assert!(sessions.iter().all(|one| one.outcome == Verdict::Applied), "{sessions:?}");
-    sessions.last().and_then(|last| last.decided_s).unwrap()
-}
-
-/// The limits can be kept at an unseen inverter's sun, but only at prices that leave no lower bound.
-#[test]
-fn a_guess_that_makes_waste_pay_is_taken_back_at_once() {
-    let recipe = Recipe { buses: 400, sessions: 2, start_hour: 12.0, seed: 8315, ..Recipe::default() };
-    let case = generate_region(&Recipe { depth: region_depth(400, 1), ..recipe }, 1).unwrap();
-    let lost = script("who = { share = 0.3 }; session = 1", "'unreachable'");
-    let after_s = decided_s(&case, 8315, with_script(&format!("lead_in_s = 60\nfrom_boot = true\n{lost}")));
-    assert!(after_s < 4.0, "{after_s}");
-}
-
 /// With the usual regions, what it declares is never proved, so the centre finds nothing of the cost.
 #[test]
 fn a_limit_that_goes_on_failing_under_best_effort_narrows_the_regions() {
@@ -77,6 +56,16 @@ fn a_limit_that_goes_on_failing_under_best_effort_narrows_the_regions() {
     member.recipe = Recipe { buses: 50, depth: 12, sessions: 1, shape, ..member.recipe };
     member.quirks.retain(|quirk| *quirk != Quirk::Forest);
     let case = member.build().unwrap().unbalanced(8400).with_sized_margins();
-    let after_s = decided_s(&case, 8400, Options { policy: Policy::BestEffort, ..Options::default() });
-    assert!(after_s < 9.0, "{after_s}");
+    let (links, layout, policy) = (Profile::Bursty, LinkLayout::Real, Policy::BestEffort);
+    let options = Options {
+        links,
+        layout,
+        policy,
+        machines: Some(6),
+        witnesses: true,
+        seed: 8400,
+        ..Options::default()
+    };
+    let session = passed(&case, &options).summary.sessions.remove(0);
+    assert!(session.outcome == Verdict::Applied && session.decided_s < Some(9.0), "{session:?}");
 }
