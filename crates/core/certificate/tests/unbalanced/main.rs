@@ -129,6 +129,15 @@ fn a_rating_that_single_phase_homes_relieve_keeps_its_multiplier() {
     assert!(certificate.gap_share < 2e-3, "{certificate:?}");
 }
 
+/// Evening them out would cost the bound 0.5%, and the street's rating needs none of that.
+#[test]
+fn an_inverter_behind_such_a_rating_keeps_its_prices() {
+    let recipe =
+        Recipe { buses: 3000, depth: 60, start_hour: 11.5, sessions: 1, seed: 952_048, ..Recipe::default() };
+    let certificate = FrozenTree::settled(generate_region(&recipe, 1).unwrap()).certify_at(0).unwrap();
+    assert!(certificate.gap_share < 1e-3, "{certificate:?}");
+}
+
 /// Moves the setpoints away from the estimates until the certificate refuses, and checks it all the way there.
 #[test]
 fn whatever_is_certified_keeps_the_limits_and_costs_no_more_than_it_says() {

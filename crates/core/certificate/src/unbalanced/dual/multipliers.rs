@@ -18,8 +18,8 @@ use nalgebra::{DMatrix, DVector};
 /// times the subtree's size. There must be a least value with the first curvature, and it is raised with the second.
 const LEAST_STIFFNESS: f64 = 2.0;
 const LIKELY_STIFFNESS: f64 = 100.0;
-/// A rating needs a least value only with this one, since its multiplier is dear to spread where single-phase devices relieve it.
-const RATING_STIFFNESS: f64 = 20.0;
+/// A rating, and a bus behind it, need a least value only with this one. Its multiplier is dear to spread where single-phase devices relieve it.
+const RATING_STIFFNESS: f64 = 14.0;
 
 /// A search takes as long as a hundred votes. So there is none unless the zero-sequence impedance of the bus's branch, times
 /// a third of its devices' ratings, is above this.
@@ -79,7 +79,8 @@ pub fn best_form(
         bus.wiring.phases.count() == 3 && rating * branch.impedance.sum().norm() / 3.0 > WEAK_NEUTRAL;
     let prices = cut.price.component_div(&estimate.parent_voltage);
     let is_behind_rating = wye_rating(bus) > 0.0 && has_a_lone_price(&prices, bus.price_of_losses());
-    if (is_weak || is_behind_rating) && !cut.merit(&usual).is_bounded() {
+    let stiffness = if is_weak { LEAST_STIFFNESS } else { RATING_STIFFNESS };
+    if (is_weak || is_behind_rating) && !cut.merit_with(&usual, stiffness).is_bounded() {
         let evened = Cut { price: &estimate.parent_voltage * prices.mean(), ..cut };
         evened.search().filter(|found| evened.is_affordable(found, &usual)).or(Some(usual))
     } else if estimate.current_multipliers.len() == 3 && estimate.current_multipliers.iter().any(binds) {
