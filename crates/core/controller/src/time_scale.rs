@@ -29,7 +29,7 @@ const OVERDUE: Duration = Duration::from_secs(1);
 /// at a fast one, and spares the processor in those that cannot be solved.
 const LONGEST_SPEED_UP: Duration = Duration::from_secs(10);
 
-/// A link is congested once every iterate has been [`OVERDUE`] for this long. The passing spells of a mobile link are shorter.
+/// A link is congested once [`OVERDUE`] iterates, and no others, have been on their way for this long. The passing spells of a mobile link are shorter.
 const CONGESTED_AFTER: Duration = Duration::from_secs(20);
 
 /// What the link layer knows of one link.
@@ -51,8 +51,8 @@ pub(crate) struct TimeScaler {
 struct Arrival {
     age: Duration,
     at: Instant,
-    /// When the first of those came that have all been overdue.
-    overdue_since: Option<Instant>,
+    /// For how long of this session overdue ones have been on their way, since the last that was not.
+    overdue_for: Duration,
 }
 
 impl TimeScaler {
@@ -63,19 +63,20 @@ impl TimeScaler {
     /// Begins a session.
     pub fn set_forecast(&mut self, now: Instant) {
         self.forecast_at = now;
+        self.arrivals.iter_mut().for_each(|arrival| arrival.overdue_for = Duration::ZERO);
     }
 
     /// Notes that an iterate took `age` to arrive on `port`.
     pub fn time(&mut self, port: Port, age: Duration, now: Instant) {
-        let overdue_since = (age > OVERDUE).then(|| self.arrivals[port].overdue_since.unwrap_or(now));
-        self.arrivals[port] = Arrival { age, at: now, overdue_since };
+        let Arrival { at, overdue_for, .. } = self.arrivals[port];
+        let further = age.min(now - at.max(self.forecast_at).min(now));
+        let overdue_for = if age > OVERDUE { overdue_for + further } else { Duration::ZERO };
+        self.arrivals[port] = Arrival { age, at: now, overdue_for };
     }
 
     /// A port that has been congested in this session.
     pub fn congested(&self) -> Option<Port> {
-        self.arrivals.iter().position(|Arrival { at, overdue_since, .. }| {
-            overdue_since.is_some_and(|since| since.max(self.forecast_at) + CONGESTED_AFTER <= *at)
-        })
+        self.arrivals.iter().position(|arrival| arrival.overdue_for >= CONGESTED_AFTER)
     }
 
     /// Between sessions iterates are sent slowly, so no hop is short.
@@ -133,6 +134,18 @@ mod tests {
     fn a_late_iterate_slows_its_link_until_the_next_or_a_lapse() {
         assert_eq!(time_scale(link(0), &[400, 1], at(0)), 16);
         assert_eq!([799, 800].map(|now| time_scale(link(0), &[1, 50], at(now))), [1, 16]);
+    }
+
+    #[test]
+    fn a_quiet_link_whose_few_iterates_meet_passing_spells_is_not_congested() {
+        let congested = |every_ms| {
+            let mut time_scaler = TimeScaler::new(1, at(0));
+            for now in (1500..40_000).step_by(every_ms) {
+                time_scaler.time(0, Duration::from_millis(1500), at(now));
+            }
+            time_scaler.congested()
+        };
+        assert_eq!([25_000, 2000].map(congested), [None, Some(0)]);
     }
 
     #[test]

@@ -259,7 +259,7 @@ fn a_host_that_wakes_passes_on_no_clocks_with_its_pause_added() {
 }
 
 #[test]
-#[should_panic(expected = "all that comes from bus 2 is over a second late")]
+#[should_panic(expected = "the votes did not reach the centre in time")]
 fn known_issue_a_clock_that_goes_ahead_beyond_a_very_slow_link_fails_a_session() {
     let recipe = Recipe { buses: 4, depth: 3, shape: Shape::Chain, sessions: 2, ..Recipe::default() };
     let script = at_bus(2, "session = 1; after_s = 280; for_s = 100", "'delay', by_s = 6, neighbour = 1")
