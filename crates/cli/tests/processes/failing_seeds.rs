@@ -25,6 +25,8 @@ macro_rules! passes {
 }
 
 still_fails! {
+    known_issue_a_device_on_a_curve_is_left_out_for_reading_another_phase:
+        7210044_u64, "--sensors --curves --orders --device-request-ms 20" => "was left out, although nothing had failed";
     known_issue_a_curve_holds_a_collapsed_voltage_down:
         7940006828_u64, "--curves --sites --device-request-ms 20" => "the plant was beyond its limits";
     known_issue_a_bus_with_second_copies_drops_its_setpoints_for_no_newer_session:

@@ -2,13 +2,14 @@
 //!
 //! Each bus tells its children the worst overload between itself and the source, by export and by import in turn. A line speaks up
 //! once it is overloaded, and goes on until it has had room to spare for a while. So a feeder within its ratings sends
-//! nothing. All this belongs to no session, and none of it is saved: each number is soon replaced, or expires.
+//! nothing. A bus whose phases all have room to spare sheds only for what the overload has beyond that room, since its records
+//! may have it on the wrong phase. All this belongs to no session, and none of it is saved: each number is soon replaced, or expires.
 
 use crate::meter::{Meter, READING_LASTS};
 use crate::outage_notice::UNSUPPLIED;
 use crate::wire::{Reader, Writer};
 use feederwide_link::{Lane, Link, Update};
-use feederwide_model::{Instant, Measurement, Overload, Site};
+use feederwide_model::{Instant, Measurement, Overload, PhaseReading, Site};
 use std::time::Duration;
 
 pub(crate) const OVERLOAD_LANE: Lane = 4;
@@ -34,10 +35,28 @@ pub(crate) struct Message {
     /// The time from the measurement until this was offered.
     pub age_ms: u16,
     pub is_import: bool,
+    pub spared: Spared,
+}
+
+/// A bit for the digit of each phase that has [`SPARE_ROOM`] more than the worst.
+type Spared = u16;
+
+fn spared(site: &Site, is_spared: impl Fn(usize, u8) -> bool) -> Spared {
+    let digits = site.wiring.iter().flat_map(|wiring| wiring.phases.digits()).enumerate();
+    digits.filter(|&(place, &digit)| is_spared(place, digit)).map(|(_, digit)| 1 << digit).sum()
+}
+
+/// The phases of `site` that draw on none but those which its parent has spared.
+fn spared_beyond(site: &Site, of_parent: Spared) -> Spared {
+    let Some(branch) = site.wiring.as_ref().and_then(|wiring| wiring.branch.as_ref()) else { return 0 };
+    spared(site, |place, _| {
+        let mut digits = branch.parent_phases.digits().iter().enumerate();
+        digits.all(|(column, digit)| branch.ratio[(place, column)] == 0.0 || of_parent & 1 << digit != 0)
+    })
 }
 
 impl Message {
-    const NO_NEWS: Self = Self { per_mille: 0, age_ms: u16::MAX, is_import: false };
+    const NO_NEWS: Self = Self { per_mille: 0, age_ms: u16::MAX, is_import: false, spared: 0 };
 
     fn encode(&self, wire_version: u8) -> Vec<u8> {
         let mut out = Writer::after(Vec::new(), wire_version);
@@ -54,6 +73,8 @@ struct Direction {
     /// From the parent.
     heard: Option<Overload>,
     told: Option<Overload>,
+    /// Of each of those three.
+    spared: [Spared; 3],
 }
 
 impl Direction {
@@ -63,6 +84,15 @@ impl Direction {
         }
         let overload = Overload { share, is_import, measured_at: now, expires: now + READING_LASTS };
         self.own = (now < self.speaks_until && share > -Overload::MOST_ROOM).then_some(overload);
+    }
+
+    /// Notes that the `worst` has been told, and returns the phases that it spares.
+    fn tell(&mut self, site: &Site, worst: Overload, now: Instant) -> Spared {
+        let both = [(self.own, self.spared[0]), (self.heard, spared_beyond(site, self.spared[1]))];
+        let counts = |one: Overload| now < one.expires && one.share > worst.share - SPARE_ROOM;
+        let masks = both.into_iter().filter(|(one, _)| one.is_some_and(counts)).map(|(_, spared)| spared);
+        (self.told, self.spared[2]) = (Some(worst), masks.reduce(|one, other| one & other).unwrap_or(0));
+        self.spared[2]
     }
 
     fn news(&self, now: Instant) -> Option<Overload> {
@@ -90,14 +120,23 @@ impl Overloads {
         let meter = self.meter.insert(Meter::after(self.meter, measurement, now));
         let reading = meter.reading(site, now);
         for (direction, is_import) in self.directions.iter_mut().zip([false, true]) {
-            let phases = reading.into_iter().flat_map(Measurement::each_phase);
-            let real = phases.filter(|it| {
+            let phases = Vec::from_iter(reading.into_iter().flat_map(Measurement::each_phase));
+            let is_real = |it: &PhaseReading| {
                 let real_pu = it.p.abs() / it.v_pu;
                 let is_curable = level_pu.is_some_and(|level_pu| it.i_pu < level_pu.hypot(real_pu));
                 (it.p > 0.0) == is_import && (real_pu > LEAST_REAL_SHARE * it.i_pu || is_curable)
+            };
+            let share = |phase: PhaseReading| {
+                level_pu.filter(|_| is_real(&phase)).map_or(-1.0, |level_pu| phase.i_pu / level_pu - 1.0)
+            };
+            let worst = phases.iter().copied().map(share).fold(-1.0, f64::max);
+            direction.measure(worst, is_import, now);
+            // A meter gives the phase with the lowest digit first.
+            let digits = site.wiring.as_ref().map_or(&[][..], |wiring| wiring.phases.digits());
+            direction.spared[0] = spared(site, |_, digit| {
+                let own = phases.get(digits.iter().filter(|&&other| other < digit).count());
+                phases.len() == digits.len() && own.is_some_and(|&own| share(own) < worst - SPARE_ROOM)
             });
-            let shares = real.filter_map(|phase| Some(phase.i_pu / level_pu? - 1.0));
-            direction.measure(shares.fold(-1.0, f64::max), is_import, now);
         }
     }
 
@@ -107,12 +146,13 @@ impl Overloads {
             self.is_unsupplied = true;
             return true;
         }
-        let Some(Message { per_mille, age_ms, is_import }) =
+        let Some(Message { per_mille, age_ms, is_import, spared }) =
             Reader::new(update.bytes, update.wire_version).take()
         else {
             return false;
         };
         self.is_unsupplied = false;
+        self.directions[usize::from(is_import)].spared[1] = spared;
         let age = update.age + Duration::from_millis(age_ms.into());
         self.take((age < OLDEST).then(|| Overload {
             share: (f64::from(per_mille) / 1e3).max(-Overload::MOST_ROOM),
@@ -131,6 +171,7 @@ impl Overloads {
         let told = parent.directions[parent.last_told]
             .told
             .filter(|told| !was_unsupplied && now - told.measured_at < OLDEST);
+        self.directions[parent.last_told].spared[1] = parent.directions[parent.last_told].spared[2];
         self.take(told.map(|told| Overload { expires, ..told }));
     }
 
@@ -157,13 +198,20 @@ impl Overloads {
         }
         let worst = self.news(now).filter(|_| self.next_message <= now)?;
         self.last_told = worst.is_import.into();
-        (self.directions[self.last_told].told, self.next_message) = (Some(worst), now + LEAST_INTERVAL);
+        self.next_message = now + LEAST_INTERVAL;
+        let (spared, all) =
+            (self.directions[self.last_told].tell(site, worst, now), spared(site, |_, _| true));
         let age_ms = (now - worst.measured_at).as_millis().try_into().unwrap_or(u16::MAX);
-        let message =
-            Message { per_mille: (1e3 * worst.share).round() as i16, age_ms, is_import: worst.is_import };
+        let message = Message {
+            per_mille: (1e3 * worst.share).round() as i16,
+            age_ms,
+            is_import: worst.is_import,
+            spared,
+        };
         let write = |version| message.encode(version);
         site.child_ports().for_each(|port| links[port].offer_in(OVERLOAD_LANE, write, LATENCY_BUDGET, now));
-        Some(worst)
+        let room = if spared != 0 && spared == all { SPARE_ROOM } else { 0.0 };
+        Some(Overload { share: (worst.share - room).max(-Overload::MOST_ROOM), ..worst })
     }
 
     fn news(&self, now: Instant) -> Option<Overload> {
@@ -201,20 +249,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "devices cannot tell which phase is overloaded")]
-    fn known_issue_devices_on_every_phase_give_way_to_one() {
-        let of = |powers: [f64; 3]| {
-            let phases = Some(powers.map(|p| Some(PhaseReading { v_pu: 1.0, i_pu: p, p })));
-            told(
-                Overloads::default(),
-                Measurement { phases, ..Measurement::balanced(1.0, 1.1, 1.1) },
-                Instant::default(),
-            )
-        };
-        assert_ne!(of([1.1, 0.0, 0.0]), of([0.0, 1.1, 0.0]), "devices cannot tell which phase is overloaded");
-    }
-
-    #[test]
     fn an_overloaded_phase_has_its_own_direction() {
         let phases = [-1.1, 0.9, 0.9].map(|p: f64| Some(PhaseReading { v_pu: 1.0, i_pu: p.abs(), p }));
         let measurement = Measurement { phases: Some(phases), ..Measurement::balanced(1.0, 1.1, 0.7) };
@@ -225,7 +259,8 @@ mod tests {
     fn a_message_that_has_waited_or_a_measurement_that_is_old_is_no_news() {
         let now = Instant::default() + 2 * OLDEST;
         let is_news = |waited_s, age_ms| {
-            let bytes = &Message { per_mille: 100, age_ms, is_import: false }.encode(crate::WIRE_VERSION);
+            let bytes =
+                &Message { per_mille: 100, age_ms, is_import: false, spared: 0 }.encode(crate::WIRE_VERSION);
             let (mut overloads, age) = (Overloads::default(), Duration::from_secs(waited_s));
             overloads.hear(
                 Update {

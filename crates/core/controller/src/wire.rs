@@ -277,7 +277,7 @@ layout! {
         7 NarrowingIterate(session, sample, spread, narrowing),
     };
 
-    struct overloads::Message { per_mille, age_ms, is_import };
+    struct overloads::Message { per_mille, age_ms, is_import, spared since 7 };
 }
 
 // The lane of the corrections.

@@ -6,7 +6,7 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::{Discrepancy, SensorFault, Suspect};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::{BusId, Correction, Device, DeviceId, Limit, Session};
+use feederwide_model::{BusId, Correction, Device, DeviceId, Limit, Measurement, PhaseReading, Session};
 use feederwide_plant::{Plant, Readings, RecordError, SensorDefect, Sensors, true_case};
 use feederwide_record::{Record, verify};
 use feederwide_sim::{Bug, Meters, Options, Simulation, Trial, trial};
@@ -404,4 +404,26 @@ fn clients_of_ieee_2030_5_get_curves_and_their_readings_correct_the_model() {
     let Trial { record, summary, .. } = passed(&case, &options);
     assert!(summary.applied() == 3 && record.setpoints.iter().any(|row| row.setpoint.slope > 0.0));
     assert!(share_at(&record, 3, 63) > 0.015, "{:?}", record.corrections);
+}
+
+/// The meter shows an export of 1% over its rating on the first phase alone.
+#[test]
+fn only_the_homes_on_an_overloaded_phase_shed_for_a_small_overload() {
+    for layout in [LinkLayout::Real, LinkLayout::Slow] {
+        let (case, folder) = (street(1).with_curves(), tempfile::tempdir().unwrap());
+        let options = Options { layout, links: Profile::Lan, ..Options::default() };
+        let mut simulation = Simulation::new(&case, &options, folder.path()).unwrap();
+        simulation.advance(Duration::from_secs(30)).unwrap();
+        let mut readings = Readings::none(&case);
+        for second in 0..20 {
+            let phase =
+                |i_pu: f64| Some(PhaseReading { v_pu: 1.0 + 1e-5 * f64::from(second), i_pu, p: -i_pu });
+            readings.buses[1] = Some(Measurement::of_phases([0.101, 0.09, 0.09].map(phase)));
+            simulation.measure(&readings);
+            simulation.advance(Duration::from_secs(1)).unwrap();
+        }
+        for ((_, device), shed_mw) in case.network().devices().iter().zip(simulation.shed_mw()) {
+            assert_eq!(shed_mw.is_some(), device.id.0 % 10 == 1, "{layout}: device {}", device.id);
+        }
+    }
 }

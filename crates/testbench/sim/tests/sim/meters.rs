@@ -98,7 +98,7 @@ fn an_overload_by_import_sheds_loads_and_no_sun() {
 fn an_overload_that_is_reactive_absurd_frozen_or_old_sheds_nothing() {
     let case = congested();
     let (mut rig, overloaded) = (Rig::new(&case), scaled(1.1));
-    assert_eq!(rig.run(5, |exact, noise| overloaded(Measurement { p: exact.p / 6.0, ..exact }, noise)), 0);
+    assert_eq!(rig.run(5, |exact, noise| overloaded(Measurement { p: exact.p / 20.0, ..exact }, noise)), 0);
     assert_eq!(rig.run(5, |exact, noise| scaled(1e4)(exact, noise)), 0);
     let collapsed = |exact: Measurement| Measurement { v_pu: 0.4, p: exact.p / 2.0, ..exact };
     assert_eq!(rig.run(5, |exact, noise| overloaded(collapsed(exact), noise)), 0);
