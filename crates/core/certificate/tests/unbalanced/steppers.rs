@@ -3,7 +3,7 @@
 use crate::frozen_tree::{FrozenTree, SESSION, case_of};
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
-use feederwide_certificate::Tactics;
+use feederwide_certificate::{Obstacle, Tactics};
 use feederwide_model::{BusId, DeviceId, Limit, Position, PositionRange, Stepper, StepperKind, TapSide};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -124,10 +124,9 @@ fn nor_does_one_at_a_flat_bus() {
     assert!(counts.sum::<usize>() >= 200);
 }
 
-/// A load of constant impedance draws more at a higher tap, and the turns raise that current once more on its way to the parent.
-#[test]
-fn the_line_before_a_regulator_is_marked_for_the_current_at_its_highest_tap() {
-    let buses = "0,,1,,,,1,1,0\n1,0,1,0.01,0.01,0.101,0.8,1.2,\n2,1,1,0.01,0.01,,0.8,1.2,\n";
+/// A regulator with a range of 5% feeds a load of constant impedance, over a line with this rating.
+fn behind_a_regulator(rating_pu: f64) -> FrozenTree {
+    let buses = &format!("0,,1,,,,1,1,0\n1,0,1,0.01,0.01,{rating_pu},0.8,1.2,\n2,1,1,0.01,0.01,,0.8,1.2,\n");
     let regulator = Stepper {
         id: DeviceId(900),
         kind: StepperKind::Regulator,
@@ -146,15 +145,23 @@ fn the_line_before_a_regulator_is_marked_for_the_current_at_its_highest_tap() {
     let mut tree = FrozenTree::settled(case);
     tree.sites[2].wiring.as_mut().unwrap().position_ranges.push(PositionRange { stepper: 0, ends: [0, 8] });
     tree.silence(&Silent::random(&mut ChaCha8Rng::seed_from_u64(0), tree.case.network(), &[], 0.0, 0.0));
-    tree.spreads.iter_mut().for_each(|spread| spread.marks_afterwards = true);
-    let highest = BTreeMap::from([(regulator.id, 8)]);
-    let [passed] = tree.problem().with_positions(&highest).violations(&[])[..] else {
-        panic!("one limit is passed")
-    };
-    for marks in (0..3).flat_map(|centre| tree.marks(centre)) {
-        assert!(
-            marks.get(&(BusId(1), Limit::Current)).copied() >= Some(passed.tolerances()),
-            "{passed:?}: {marks:?}"
-        );
+    tree
+}
+
+/// The load draws 5% more at the highest tap, and the turns raise that current once more on its way to the parent.
+#[test]
+fn the_line_before_a_regulator_is_proved_for_the_current_at_its_highest_tap() {
+    let highest = BTreeMap::from([(DeviceId(900), 8)]);
+    for (rating_pu, holds) in [(0.108, false), (0.113, true)] {
+        let tree = behind_a_regulator(rating_pu);
+        assert_eq!(tree.problem().with_positions(&highest).violations(&[]).is_empty(), holds);
+        for centre in 0..3 {
+            let verdict = tree.certify_at(centre).map(drop);
+            assert_eq!(
+                verdict,
+                if holds { Ok(()) } else { Err(Obstacle::Current) },
+                "{rating_pu} at {centre}"
+            );
+        }
     }
 }
