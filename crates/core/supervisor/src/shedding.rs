@@ -19,8 +19,8 @@
 //! outright. Any more is shed along a droop, so that neighbours share it, and so that a meter's error costs little.
 //! A margin allows for that error already, and then the droop is steeper.
 //!
-//! Behind a weak line a step can overshoot. One that sheds may, but one that gives power back goes no further than the voltage
-//! allows, by the slope that the device has last measured between the two.
+//! Behind a weak line a step could overshoot, and the curves would then swing with it. So none goes further than the voltage
+//! asks, by the steepest slope that the device has lately measured between the two.
 
 use feederwide_model::{
     Capability, ControlMode, Device, DeviceKind, Instant, Leeway, Levels, METER_INTERVAL, Overload, Setpoint,
@@ -49,6 +49,9 @@ const PLAUSIBLE_PU: f64 = 0.15;
 
 /// A cap far above the output would do nothing, so an overload first brings it to within this share of the rating.
 const HEADROOM_SHARE: f64 = 0.02;
+
+/// Meters lag, so a slope that is measured leaves at least this share of the one before.
+const KEPT_REACH: f64 = 0.9;
 
 /// The time between two steps: at least the first with news, and the second without.
 const SHORTEST_STEP: Duration = Duration::from_millis(500);
@@ -140,8 +143,8 @@ impl Shedding {
         let droop_pu = span_pu * (self.sign() * (binding_mw - told.p)).max(0.0) / rating_mw;
         self.note_slope(measured.filter(|_| excess_pu.is_some()), rating_mw);
         let for_voltage = excess_pu.map(|excess_pu| {
-            let to_bound = (excess_pu - droop_pu) / (self.reach_pu + span_pu) / elapsed.as_secs_f64();
-            (rate(Duration::ZERO) * (excess_pu - droop_pu) / OVERLOAD_PU).max(to_bound.min(0.0))
+            let to_bound = ((self.reach_pu + span_pu) * elapsed.as_secs_f64()).recip();
+            (excess_pu - droop_pu) * to_bound.min(rate(Duration::ZERO) / OVERLOAD_PU)
         });
         let speed = for_voltage.into_iter().fold(for_lines, f64::max);
 
@@ -160,7 +163,8 @@ impl Shedding {
         if let Some(((former_mw, former_pu), (mw, v_pu))) = former.zip(new)
             && (mw - former_mw).abs() > HEADROOM_SHARE * rating_mw
         {
-            self.reach_pu = (rating_mw * (v_pu - former_pu) / (mw - former_mw)).max(0.0);
+            self.reach_pu =
+                (rating_mw * (v_pu - former_pu) / (mw - former_mw)).max(KEPT_REACH * self.reach_pu);
         }
     }
 

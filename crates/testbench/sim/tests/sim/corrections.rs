@@ -132,6 +132,16 @@ fn right_records_and_right_sensors_need_no_correction() {
     }
 }
 
+/// One inverter's rating would move its voltage by 0.5 pu, and its sensor's error has it shed at the proved point.
+#[test]
+fn real_sensors_set_off_no_swings_behind_a_weak_line() {
+    let recipe = Recipe { buses: 24, depth: 8, start_hour: 12.0, sessions: 2, seed: 1, ..Recipe::default() };
+    let case = generate(&recipe).unwrap().with_curves();
+    for seed in 3..9 {
+        passed(&case, &sensing(seed, &[], Options::default()));
+    }
+}
+
 #[test]
 fn a_tap_that_is_too_high_breaks_the_limits_only_until_it_is_measured() {
     let (case, options) = (street(5), sensing(TAP_SEEDS[0], &[RecordError::Tap], Options::default()));
