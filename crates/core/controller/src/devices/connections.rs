@@ -98,8 +98,11 @@ impl Devices {
 
     /// Nothing unless the device in this place is a connection. One whose range goes unproved gets only its floors.
     pub(super) fn terms(&self, place: usize, device: &Device) -> Option<Terms> {
-        let narrowing =
-            if self.is_assuming || self.are_too_wide { Terms::MOST_NARROWING } else { self.narrowing };
+        let narrowing = if self.is_assuming || self.are_too_wide || !self.hears_of_narrowing {
+            Terms::MOST_NARROWING
+        } else {
+            self.narrowing
+        };
         Some(self.connections.get(&place)?.terms(device, narrowing))
     }
 }

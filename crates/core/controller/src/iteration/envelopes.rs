@@ -15,7 +15,11 @@ impl Iteration {
         let allotments = agreement.own_part().map_or(&[][..], |(_, plan)| &plan.allotments);
         // A tree that has lost every disk has no commit either.
         let may_have_commit = agreement.committed() > SessionId(0) || agreement.presumably_holds().is_none();
-        if self.devices.set_committed(allotments, may_have_commit, agreement.committed() < self.session) {
+        let is_open = agreement.committed() < self.session;
+        let is_other_tree =
+            std::mem::replace(&mut self.devices.hears_of_narrowing, self.strategy.takes_advice)
+                != self.strategy.takes_advice;
+        if self.devices.set_committed(allotments, may_have_commit, is_open) || (is_other_tree && is_open) {
             self.pose_again(site);
         }
     }
@@ -35,7 +39,9 @@ impl Iteration {
         let lacks = self.solver.lacks_room().map(|lacks| lacks && has_stepped);
         let has_asked = self.narrower.ask(site, lacks, can_narrow, is_infeasible);
         let crossing = self.strategy.time.crossing.unwrap_or_default();
-        if self.must_declare_former_limits(site) {
+        // A hurried vote waits for no further step.
+        let is_too_late = self.devices.narrowing > 0 && self.solver.approach().is_hurried();
+        if is_too_late || self.must_declare_former_limits(site) {
             self.narrower.take_last_step();
         }
         if let Some(steps) = self.narrower.take_steps(site, has_asked, crossing, now) {
