@@ -3,10 +3,11 @@
 use super::{Basis, Voting};
 use crate::{Action, Cause};
 use feederwide_agreement::Failure;
+use feederwide_model::Allotment;
 
 impl Voting {
     /// Those of the newest commit. If a later session has failed for a limit of the network that left these no room, they get their floors.
-    pub(super) fn offer_limits(&mut self, Basis { iteration, .. }: Basis, out: &mut Vec<Action>) {
+    pub(super) fn offer_limits(&mut self, Basis { site, iteration, .. }: Basis, out: &mut Vec<Action>) {
         if !iteration.devices().has_connections() || !self.agreement.is_caught_up() {
             return;
         }
@@ -18,11 +19,19 @@ impl Voting {
         {
             self.refuted = Some(committed);
         }
-        let part = self.agreement.own_part().filter(|_| self.refuted != Some(committed));
-        let offered = Some((committed, part.map(|(commit, _)| commit.candidate)));
+        let (part, is_refuted) = (self.agreement.own_part(), self.refuted == Some(committed));
+        let offered = Some((committed, part.map(|(commit, _)| commit.candidate), is_refuted));
         if std::mem::replace(&mut self.offered, offered) != offered {
             let allotments = part.iter().flat_map(|(_, plan)| &plan.allotments);
-            let limits = allotments.map(|one| (one.device, one.limits));
+            // An order may have left less than the floors.
+            let stands = |one: &&Allotment| {
+                !is_refuted
+                    || site
+                        .devices
+                        .get(one.device)
+                        .is_some_and(|it| it.floors().max(one.limits) != one.limits)
+            };
+            let limits = allotments.filter(stands).map(|one| (one.device, one.limits));
             out.push(Action::Limit(committed.number(), limits.collect()));
         }
     }
