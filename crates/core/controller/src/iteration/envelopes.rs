@@ -4,7 +4,7 @@ use super::Iteration;
 use crate::pace::Urgency;
 use crate::voting::Dispatch;
 use feederwide_agreement::Agreement;
-use feederwide_model::{Bid, Instant, Narrowing, Port, SessionId, Site};
+use feederwide_model::{Bid, Instant, Narrowing, Port, Reach, SessionId, Site, Terms};
 
 impl Iteration {
     /// Takes the limits of the newest commit from the `agreement`.
@@ -35,15 +35,25 @@ impl Iteration {
         if urgency != Urgency::SessionOpen || !self.knows_of_connections() {
             return None;
         }
-        let (can_narrow, is_infeasible) = (self.can_narrow(), self.solver.miss().is_some());
-        let lacks = self.solver.lacks_room().map(|lacks| lacks && has_stepped);
-        let has_asked = self.narrower.ask(site, lacks, can_narrow, is_infeasible);
-        let crossing = self.strategy.time.crossing.unwrap_or_default();
-        // A hurried vote waits for no further step.
-        let is_too_late = self.devices.narrowing > 0 && self.solver.approach().is_hurried();
-        if is_too_late || self.must_declare_former_limits(site) {
-            self.narrower.take_last_step();
+        let (is_hurried, exposure) = (self.solver.approach().is_hurried(), self.solver.spread().exposure);
+        let [high, low, current] = exposure.0.map(|reach| is_hurried && reach != Reach::Kept);
+        let [for_voltage, for_current] = self.solver.lacks_room();
+        let lacks = [for_voltage || high || low, for_current || current].map(|lacks| lacks && has_stepped);
+        let stride = match () {
+            _ if is_hurried => Terms::MOST_NARROWING,
+            // Each such finding costs the tree one of its few restarts.
+            _ if self.solver.miss().is_some() => Terms::FALLING_FROM,
+            _ => 1,
+        };
+        let has_asked = self.narrower.ask(site, lacks, self.can_narrow(), stride);
+        // A hurried vote waits neither for room nor for a step. So no limit rises, and those near a mark take their floors.
+        if is_hurried {
+            self.narrower.take_at_least(Terms::FALLING_FROM - 1);
         }
+        if self.must_declare_former_limits(site) {
+            self.narrower.take_at_least(Terms::MOST_NARROWING);
+        }
+        let crossing = self.strategy.time.crossing.unwrap_or_default();
         if let Some(steps) = self.narrower.take_steps(site, has_asked, crossing, now) {
             self.devices.narrowing = steps;
             self.needs_step = true;

@@ -46,22 +46,20 @@ impl Narrower {
         !self.heard.is_empty()
     }
 
-    /// Asks for a step for each kind of limit that `lacks` its room, if that can help. Its own connections may be able to, and
-    /// the limit may be out of reach even at the expected point. Returns whether it has asked.
-    pub fn ask(&mut self, site: &Site, lacks: [bool; 2], can_narrow: bool, is_infeasible: bool) -> bool {
+    /// Asks for a `stride` of steps for each kind of limit that `lacks` its room, if that can help. Its own connections may be able to.
+    /// Returns whether it has asked.
+    pub fn ask(&mut self, site: &Site, lacks: [bool; 2], can_narrow: bool, stride: u8) -> bool {
         let can_help = [None, site.parent_port()].map(|but| can_narrow || self.can_narrow_beyond(but));
         let before = self.asked;
         for kind in (0..2).filter(|&kind| lacks[kind] && can_help[kind] && self.answered_at.is_none()) {
-            // Each such finding costs the tree one of its few restarts.
-            let step = if is_infeasible { Terms::MOST_NARROWING / 2 } else { 1 };
-            self.asked[kind] = (self.asked[kind].max(self.taken) + step).min(Terms::MOST_NARROWING);
+            self.asked[kind] = (self.asked[kind].max(self.taken) + stride).min(Terms::MOST_NARROWING);
         }
         self.asked != before
     }
 
-    /// Has the connections at and beyond the bus take their floors.
-    pub fn take_last_step(&mut self) {
-        self.asked[1] = Terms::MOST_NARROWING;
+    /// Has the connections at and beyond the bus take so many `steps`.
+    pub fn take_at_least(&mut self, steps: u8) {
+        self.asked[1] = self.asked[1].max(steps);
     }
 
     /// The steps for its own connections, if they are news. Those show within the time of a `crossing`.
@@ -127,9 +125,9 @@ mod tests {
         let told = |lacks, beyond: Port| {
             let (mut own, now) = (Narrower::default(), Instant::default());
             own.hear(beyond, Narrowing { steps: 0, can_narrow: true });
-            let has_asked = own.ask(&site, lacks, false, false);
+            let has_asked = own.ask(&site, lacks, false, 1);
             own.take_steps(&site, has_asked, Duration::from_secs(1), now);
-            assert!(!own.ask(&site, lacks, false, false), "it waits for the answer");
+            assert!(!own.ask(&site, lacks, false, 1), "it waits for the answer");
             [0, 1].map(|port| own.advice(&site, port, false, 1.0).steps)
         };
         assert_eq!(told([true, false], 0), [256, 1024]);
