@@ -22,7 +22,7 @@ class Street(Fleet):
 
     def write(self, name: str, *lines: str) -> None:
         if name == "case/devices.csv":
-            lines = (f"{lines[0]},fallback_import_kw", f"0,5,connection,10,,15,5000,0,{FALLBACK_W / 1000},{IMPORT_FLOOR_W / 1000}", f"{lines[2]},")
+            lines = (f"{lines[0]},fallback_import_kw", f"0,5,connection,10,,15,5000,0,{FALLBACK_W / 1000},,{IMPORT_FLOOR_W / 1000}", f"{lines[2]},")
         super().write(name, *lines)
 
     def write_forecast(self, name: str, session: int, net_kw: float) -> None:

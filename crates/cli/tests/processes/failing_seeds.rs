@@ -31,8 +31,8 @@ still_fails! {
         7940006828_u64, "--curves --sites --device-request-ms 20" => "the plant was beyond its limits";
     known_issue_a_bus_with_second_copies_drops_its_setpoints_for_no_newer_session:
         8100308_u64, "--curves --caps --meters" => "dropped its setpoints for no newer session";
-    known_issue_a_connection_whose_range_may_collapse_the_voltage_fails_every_session:
-        732130_u64, "--connections --orders" => "too wide for any proof";
+    known_issue_a_distant_connection_keeps_limits_that_expose_a_voltage:
+        771356_u64, "--unbalanced --connections --meters --device-request-ms 20 --layout real" => "although the floors keep that";
     known_issue_an_unproved_commit_costs_more_than_the_fallbacks:
         5243_u64, "--strained" => "over that of the fallbacks";
     known_issue_a_silent_untimed_device_that_is_moved_is_not_waited_for:
@@ -54,6 +54,9 @@ still_fails! {
 }
 
 passes! {
+    no_limit_rises_at_a_bus_that_restarts_late: 760191_u64, "--connections --orders";
+    connections_keep_their_floors_beside_an_old_release:
+        770068_u64, "--unbalanced --zip --steppers --curves --caps --connections --upgrades --orders --poll-s 5 --layout real";
     a_load_whose_cap_is_lifted_in_a_changeover_is_released:
         7940009246_u64, "--curves --orders --device-request-ms 20 --layout real";
     an_untimed_inverter_rests_at_its_cap_whatever_its_steps:

@@ -3,11 +3,14 @@
 //! A control starts as it is published, and the client takes it up at its next poll. Sessions are proved for the limits that it keeps
 //! until then, so nothing waits for that. The default control has its floors.
 
+use crate::end_device::plausible;
 use crate::schedule::seconds;
 use crate::{EndDevice, Offer, Purpose};
 use feederwide_controller::Client;
 use feederwide_host::Now;
-use feederwide_model::{Envelope, EnvelopeSpan, Power, Session};
+use feederwide_model::{
+    ACCURACY_SHARE, Envelope, EnvelopeSpan, Instant, KW_PER_MW, Power, Session, Terminals,
+};
 use feederwide_supervisor::{Answer, Cause, Failure, Reading, Request, Restraint, Writes};
 use std::time::Duration;
 
@@ -29,12 +32,21 @@ pub(crate) struct Limiting {
     pub has_started: bool,
     /// Why it does not follow the last control that it has answered for.
     pub refusal: Option<String>,
+    /// What its site was last measured to inject beyond all its recent limits, and when.
+    breach: Option<(f64, Instant)>,
 }
 
 impl Limiting {
     /// A client is commissioned with its `floors`.
     pub fn new(floors: Envelope) -> Self {
-        Self { default: floors, sent: None, kept: floors.into(), has_started: false, refusal: None }
+        Self {
+            default: floors,
+            sent: None,
+            kept: floors.into(),
+            has_started: false,
+            refusal: None,
+            breach: None,
+        }
     }
 
     pub fn note_default_sent(&mut self) {
@@ -109,25 +121,51 @@ impl EndDevice {
         Ok(self.reading_of_connection(now))
     }
 
-    fn reading_of_connection(&self, now: Now) -> Reading {
+    /// Why it is taken to keep no limit at all, if it is. A reading may be the mean of a time with former limits.
+    fn disregard(&mut self, measured: Option<Terminals>, now: Now) -> Option<String> {
+        let device = self.setup.device;
+        let listed =
+            self.schedule.offers(now.instant).into_iter().filter_map(|offer| Some(offer.limits()?.1));
+        let most = listed.fold(device.floors(), Envelope::max);
+        let is_beyond = |mw: &f64| (mw - most.cut(*mw)).abs() > ACCURACY_SHARE * device.s_max_mva;
+        let seen = measured
+            .map(|own| own.power.p)
+            .filter(|mw| is_beyond(mw) && !self.schedule.may_hold_unknown(now));
+        let former = self.limiting.breach.filter(|&(_, at)| now.instant - at < LIMITS_LAST);
+        self.limiting.breach = seen.map(|mw| (mw, now.instant)).or(former);
+        let lacking = self.nameplate.lacking_limit(&device).map(|mode| format!("it has not enabled {mode}"));
+        lacking.or(self.limiting.breach.map(|(mw, _)| {
+            format!("its site was measured to inject {:.2} kW, which is beyond its limits", mw * KW_PER_MW)
+        }))
+    }
+
+    fn reading_of_connection(&mut self, now: Now) -> Reading {
+        let (device, lasts) = (self.setup.device, self.attendance.longest_gap);
+        let measured = self.mirrors.of_premises(lasts, self.nameplate.nominal_v(), now.instant);
+        let disregard = self.disregard(measured, now);
+        let unbounded =
+            disregard.as_ref().map(|_| EnvelopeSpan::from(device.floors()).with(device.unlimited()));
         let Limiting { sent, kept, has_started, ref refusal, .. } = self.limiting;
         let followed = self.schedule.followed(now).and_then(|offer| offer.limits());
         let offered = self.schedule.open(now.instant).filter_map(|offer| Some(offer.limits()?.1.into()));
         let may_hold_former = !has_started && self.schedule.may_hold_unknown(now);
         let absence =
             self.attendance.absence(now.instant).filter(|_| self.attendance.is_overdue(now.instant));
-        let problem = absence.or(refusal.clone());
+        let problem = absence.or(refusal.clone()).or(disregard);
         // A silent client's control may end before the next session.
         let by_default = (followed.is_none() || problem.is_some()).then_some(kept);
         Reading {
             client: Some(Client {
-                held: offered.chain(by_default).reduce(EnvelopeSpan::with),
+                held: offered.chain(by_default).chain(unbounded).reduce(EnvelopeSpan::with),
                 may_hold_former,
                 is_silent: problem.is_some(),
                 ceiling: None,
             }),
             followed: followed.or(sent.filter(|_| !may_hold_former).map(|default| (None, default))),
             doubt: problem.map(|problem| self.with_complaint(problem, now.instant)),
+            terminals: measured.map(|own| plausible(own, &device)),
+            // The forecast may give its reactive power as a load, so corrections must not count that again.
+            lacks_q_meter: true,
             is_polled: true,
             memo: Some(self.memo(now.instant)),
             ..Reading::default()

@@ -618,12 +618,12 @@ impl EndDevice {
 
     /// For such a client: it posts what its device measures now.
     pub fn take_ideal_reading(&mut self, terminals: Terminals, now: Instant) {
-        self.mirrors.take_ideal(terminals, self.time(now));
+        self.mirrors.take_ideal(terminals, self.setup.device.is_connection(), self.time(now));
     }
 }
 
 /// Sessions allow for what a device is measured to do, so an absurd reading would fail them for its whole tree.
-fn plausible(terminals: Terminals, device: &Device) -> Terminals {
+pub(crate) fn plausible(terminals: Terminals, device: &Device) -> Terminals {
     let most = 2.0 * device.s_max_mva;
     let [p, q] = [terminals.power.p, terminals.power.q].map(|power| power.clamp(-most, most));
     Terminals { power: Power { p, q }, ..terminals }

@@ -142,10 +142,11 @@ impl Mirrors {
     }
 
     /// The same for a simulated client, which has one mirror.
-    pub fn take_ideal(&mut self, Terminals { power, v_pu }: Terminals, now: Now) {
+    pub fn take_ideal(&mut self, Terminals { power, v_pu }: Terminals, is_of_premises: bool, now: Now) {
+        let (role, w_per_mw) = if is_of_premises { (OF_PREMISES, -W_PER_MW) } else { (OF_DEVICE, W_PER_MW) };
         let values = [
-            (WATTS, power.p * W_PER_MW),
-            (VARS, power.q * W_PER_MW),
+            (WATTS, power.p * w_per_mw),
+            (VARS, power.q * w_per_mw),
             (VOLTS, v_pu.unwrap_or(f64::NAN) * IDEAL_V),
         ];
         let latest = values.into_iter().filter(|(_, value)| value.is_finite()).map(|(uom, value)| {
@@ -153,7 +154,7 @@ impl Mirrors {
             (kind.uom, kind.flow_direction) = (uom, NET);
             (Mrid(uom.into()), Latest { kind, value, since_s: seconds(now), posted_at: now.instant })
         });
-        let point = UsagePoint::with_roles(Bits(OF_DEVICE));
+        let point = UsagePoint::with_roles(Bits(role));
         self.0.insert(point.mrid, Mirror { point, latest: latest.collect(), shown_export: None });
     }
 
@@ -180,6 +181,19 @@ impl Mirrors {
                 mirror.shown_export = Some(if forward_w > 0.0 { FORWARD } else { REVERSE });
             }
         }
+    }
+
+    /// What a connection's site has last measured. A meter of premises counts its import as forward, in either edition.
+    pub fn of_premises(&self, lasts: Duration, nominal_v: Option<f64>, now: Instant) -> Option<Terminals> {
+        let own = self.0.values().filter(|it| it.point.role_flags.0 & OF_PREMISES != 0);
+        let current =
+            own.flat_map(|mirror| mirror.latest.values()).filter(|latest| now - latest.posted_at < lasts);
+        let directed = current.map(|&Latest { kind, value, .. }| match kind.flow_direction {
+            NET if kind.uom != VOLTS => (kind, NET, -value),
+            REVERSE => (kind, FORWARD, value),
+            _ => (kind, REVERSE, value),
+        });
+        Some(Self::combined(directed, nominal_v)?.0)
     }
 
     /// What the device has measured since `changed_s`, and whether that lacks the reactive power. A reading `lasts` so long.
@@ -210,6 +224,14 @@ impl Mirrors {
                 }
             })
         });
+        Self::combined(current, nominal_v)
+    }
+
+    /// Of `current` readings in which forward is injected.
+    fn combined(
+        current: impl Iterator<Item = (ReadingType, u8, f64)> + Clone,
+        nominal_v: Option<f64>,
+    ) -> Option<(Terminals, bool)> {
         // A quantity can be mirrored twice, as a plain and as an average value.
         let of = |unit: u8, phases: &[[u8; 2]]| {
             let wanted =

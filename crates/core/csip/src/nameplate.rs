@@ -205,6 +205,24 @@ impl Nameplate {
         self.rated.is_some_and(|rated| rated.australian_modes.is_some())
     }
 
+    /// The voltage that its readings are shares of.
+    pub fn nominal_v(self) -> Option<f64> {
+        let given = self.set.and_then(|set| set.nominal_v).or(self.rated?.nominal_v);
+        given.filter(|&volts| volts > 0.0).map(f64::from)
+    }
+
+    /// For a connection: a mode that one of its limits needs, and that its client says it lacks. It need not say.
+    pub fn lacking_limit(self, device: &Device) -> Option<&'static str> {
+        let modes = [self.rated, self.set]
+            .into_iter()
+            .filter_map(|it| it?.australian_modes)
+            .fold(!0, |all, own| all & own);
+        let lacks = |mode: AustralianModes| modes & u32::from(mode.bits()) == 0;
+        let limits_import = device.floors().import_mw < device.most_p();
+        (lacks(AustralianModes::OpModExpLimW).then_some("opModExpLimW"))
+            .or((limits_import && lacks(AustralianModes::OpModImpLimW)).then_some("opModImpLimW"))
+    }
+
     /// For a client that cannot be driven: what a share is taken to be of.
     pub fn likely_base(self, device: &Device) -> Scale {
         let given = [self.set, self.rated].into_iter().flatten().map(|it| f64::from(it.max_w));
@@ -238,7 +256,7 @@ impl Nameplate {
                 "it has neither opModTargetW enabled, nor opModFixedW with both its rates equal to setMaxW",
             )?,
         };
-        let nominal_v = limit(|it| it.nominal_v).filter(|&volts| volts > 0.0).map(f64::from);
+        let nominal_v = self.nominal_v();
         let share_of_var = Scale::share_of(device, max_var, &[absorbed_var]);
         let has_curves =
             device.has_curve() && takes(Modes::OpModVoltVar) && nominal_v.and(share_of_var).is_some();

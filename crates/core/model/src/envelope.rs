@@ -197,7 +197,7 @@ pub enum Ground {
     Shared,
     /// Likewise, and it is down to its floor.
     Floor,
-    /// An order caps it, or its client is silent.
+    /// An order caps it, or its client is silent or keeps no limits.
     Capped,
 }
 

@@ -305,9 +305,9 @@ fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
             })
     } else if applied.limits.iter().any(|limits| limits.device == *device) {
         // The proof holds the limits that its client keeps until its next poll, and the floors of one that was silent.
-        let has_fallen_back = problem.is_some()
-            && applied.limits.iter().any(|it| it.device == *device && it.reason != Ground::Capped);
-        (has_fallen_back.then(|| format!("connection {device} may have fallen back on its floors")))
+        let is_capped = applied.limits.iter().any(|it| it.device == *device && it.reason == Ground::Capped);
+        (problem.as_ref().filter(|_| !is_capped))
+            .map(|why| format!("connection {device} may not be keeping its limits: {why}"))
             .or_else(|| {
                 status
                     .order

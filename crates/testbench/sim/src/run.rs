@@ -235,7 +235,10 @@ impl<'a> Run<'a> {
         }
         if let Some(bad) = bad.map(|bad| devices[bad].1.id).filter(|_| self.misjudged.is_none()) {
             let mut statuses = self.device_statuses().into_iter();
-            let is_doubted = statuses.any(|own| own.device == bad && own.delivery_problem.is_some());
+            let is_doubted = statuses.any(|own| {
+                let is_beyond_limits = own.problem.is_some_and(|why| why.contains("beyond its limits"));
+                own.device == bad && (own.delivery_problem.is_some() || is_beyond_limits)
+            });
             self.misjudged = is_doubted.then_some((bad, Session(self.issued)));
         }
         self.measure(&readings);

@@ -196,8 +196,11 @@ impl Corrections {
 
     /// Takes a reading of the device at this `place`. Returns whether that is its first voltage, which the neighbours must be told of.
     pub fn read_terminals(&mut self, site: &Site, place: usize, terminals: Terminals, now: Instant) -> bool {
-        place < site.devices.len()
-            && self.read(site, place, now, |sensor| sensor.read_terminals(terminals, now))
+        let Some(device) = site.devices.get(place) else { return false };
+        self.read(site, place, now, |sensor| {
+            sensor.is_slow = device.is_connection();
+            sensor.read_terminals(terminals, now)
+        })
     }
 
     pub fn read_meter(&mut self, site: &Site, reading: Measurement, now: Instant) {
@@ -345,7 +348,7 @@ impl Corrections {
             let sensor = &self.sensors[place];
             let is_believed = is_ready
                 && faults[place] != Some(SensorFault::Absurd)
-                && (sensor.has_changed() || !sensor.has_voltage);
+                && (sensor.is_live() || !sensor.has_voltage);
             sensor.injection(&site.devices[place], forecast.ranges[place], told, is_believed, span_s)
         }));
         let circuit = Circuit::new(site, forecast, positions, &injections);

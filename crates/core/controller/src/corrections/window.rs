@@ -48,6 +48,8 @@ pub(super) struct Sensor {
     still_windows: u8,
     /// Whether it is a meter that gives only one voltage for all phases.
     is_lumped: bool,
+    /// Whether it is a connection's, whose readings are means of five minutes.
+    pub is_slow: bool,
     /// Whether it has ever given a voltage.
     pub has_voltage: bool,
 }
@@ -62,6 +64,15 @@ impl Sensor {
     /// Whether it has given another reading than the last of the window before.
     pub fn has_changed(&self) -> bool {
         self.voltages.iter().chain([&self.p, &self.q, &self.i]).any(|mean| mean.has_changed)
+    }
+
+    /// Whether its reading is not too old to be believed.
+    pub fn is_live(&self) -> bool {
+        self.has_changed() || self.stands()
+    }
+
+    fn stands(&self) -> bool {
+        self.is_slow && self.still_windows < FROZEN_WINDOWS
     }
 
     /// Forgets its means.
@@ -109,7 +120,7 @@ impl Sensor {
 
     /// No real voltage stays the very same, so such a one is left out.
     pub fn voltages(&self, span_s: f64) -> [Option<f64>; MOST_PHASES] {
-        self.voltages.map(|mean| mean.over(span_s).filter(|_| mean.has_changed))
+        self.voltages.map(|mean| mean.over(span_s).filter(|_| mean.has_changed || self.stands()))
     }
 
     /// What the readings show by themselves.
@@ -151,9 +162,32 @@ impl Sensor {
         let (q, on_curve) = (q.unwrap_or(due_q), on_curve.map_or(due_q, |v_pu| told.curve().at(v_pu)));
         let counted = |miss: f64| if miss.abs() > ACCURACY_SHARE * device.s_max_mva { miss } else { 0.0 };
         let missed_q = counted(beyond(q - due_q.midpoint(on_curve), (due_q - on_curve).abs() / 2.0));
-        let missed_p = counted(p - told.p);
+        // A connection is told no power.
+        let missed_p = if device.is_connection() { 0.0 } else { counted(p - told.p) };
         let shaded = if device.kind == DeviceKind::Solar { (-missed_p).max(0.0) } else { 0.0 };
         let suspected = (missed_p + shaded).hypot(missed_q) as f32;
         (Power { p, q }, Doubts { unmeasured: 0.0, suspected, shaded: shaded as f32 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_connection_s_reading_stands_until_its_next_is_overdue() {
+        let believed_minutes = [false, true].map(|is_slow| {
+            let (mut sensor, mut now) = (Sensor { is_slow, ..Sensor::default() }, Instant::default());
+            let has_voltage = |_: &u8| {
+                sensor.begin(now);
+                for _ in 0..6 {
+                    now = now + Duration::from_secs(10);
+                    sensor.read_terminals(Terminals { power: Power::default(), v_pu: Some(1.05) }, now);
+                }
+                sensor.is_live() && sensor.voltages(60.0)[0].is_some()
+            };
+            (0..10).filter(has_voltage).count()
+        });
+        assert_eq!(believed_minutes, [0, 5]);
     }
 }

@@ -15,7 +15,7 @@ pub struct Client {
     pub held: Option<EnvelopeSpan>,
     /// Whether it may follow one that a former driver has sent.
     pub may_hold_former: bool,
-    /// Whether it has missed a poll.
+    /// Whether it has missed a poll, or does not keep its limits.
     pub is_silent: bool,
     /// The most that an operator's orders allow it.
     pub ceiling: Option<Envelope>,

@@ -1,5 +1,6 @@
 //! A connection's limits.
 
+use super::requests::mirror;
 use super::*;
 use feederwide_model::Envelope;
 use feederwide_supervisor::{Cap, Compliance, DeviceState};
@@ -104,4 +105,32 @@ fn an_order_lowers_the_limits_and_the_default_without_a_session() {
     assert_eq!(watts(&rig.ask("GET", "/derp/1/dderc", "").1, "opModExpLimW"), ["1000"]);
     rig.obey_limits();
     assert_eq!((rig.status().order.unwrap().compliance, rig.held_kw()), (Compliance::Unmeasured, [1.0, 1.0]));
+}
+
+#[test]
+fn a_site_that_is_measured_beyond_its_limits_counts_as_keeping_none() {
+    for (direction, kw, held_kw) in [(1, -5, [5.0, 5.0]), (19, 7, [3.0, 10.0]), (4, -7, [3.0, 10.0])] {
+        let mut rig = limited_to(0.005);
+        for _ in 0..3 {
+            rig.run(290);
+            rig.obey_limits();
+        }
+        assert_eq!(rig.ask("POST", "/mup", &mirror(1, "03", &[(38, direction, 0, kw)])).0, 201);
+        rig.run(5);
+        assert_eq!((rig.status().p_kw, rig.held_kw()), (Some(kw.abs() as f64), held_kw));
+        assert_eq!(rig.problem().contains("beyond its limits"), kw.abs() > 5);
+    }
+}
+
+#[test]
+fn so_does_a_client_that_has_not_enabled_the_limit_on_export() {
+    for (modes, held_kw) in [("01", [5.0, 5.0]), ("0E", [3.0, 10.0])] {
+        let mut rig = limited_to(0.005);
+        rig.describe(
+            &format!("<modesSupported>0</modesSupported><a:doeModesSupported>{modes}</a:doeModesSupported>"),
+            "",
+        );
+        rig.run(5);
+        assert_eq!(rig.held_kw(), held_kw, "{}", rig.problem());
+    }
 }

@@ -82,6 +82,7 @@ impl DeviceVisits {
         let unknown = Client { may_hold_former: true, is_silent: true, ..Client::default() };
         let (client, followed, problem) = match answer.map_err(|failure| failure.cause) {
             Ok(reading) => {
+                self.reporter.status.set_measured(Some(&reading));
                 self.reporter.record.memo = reading.memo.clone().or(self.reporter.record.memo.take());
                 (reading.client.unwrap_or(unknown), reading.followed, reading.doubt)
             }

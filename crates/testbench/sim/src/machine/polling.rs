@@ -181,10 +181,7 @@ impl Machine {
                 registers.default_mw = default_mw;
                 let take = |offer: Offer| Some((offer.id, client.take(offer, time_s, registers, queue.now)?));
                 let reports = offers.into_iter().filter_map(take).collect();
-                let has_sensor = registers.terminals.is_some_and(|own| own.v_pu.is_some());
-                if let Some(poll) = self.poll_of(device).filter(|_| has_sensor) {
-                    queue.schedule(queue.now + poll / 2, input(Exchange::PostDue(host)));
-                }
+                self.plan_post(device, host, queue);
                 self.clients.insert(device, client);
                 self.note_device_changes(self.place_of(bus), queue);
                 self.reach(host, input(Exchange::Reports(reports)), Duration::ZERO, queue);
@@ -197,6 +194,7 @@ impl Machine {
                 let reports = client.take(offers, default, time_s, queue.now);
                 client.ends_at().into_iter().for_each(|at| queue.schedule(at, input(Exchange::Ended)));
                 self.note_limits(device, queue);
+                self.plan_post(device, host, queue);
                 self.reach(host, input(Exchange::Reports(reports)), Duration::ZERO, queue);
             }
             (Exchange::Ended, _) => self.note_limits(device, queue),
@@ -211,6 +209,14 @@ impl Machine {
             }
             (Exchange::Post(terminals), Some((server, _))) => server.take_ideal_reading(terminals, now),
             (Exchange::Poll | Exchange::Reports(_) | Exchange::Post(_), None) => {}
+        }
+    }
+
+    fn plan_post(&mut self, device: DeviceId, host: HostId, queue: &mut EventQueue) {
+        let (bus, position) = self.atlas.devices[&device];
+        let has_sensor = self.device(bus, position).terminals.is_some_and(|own| own.v_pu.is_some());
+        if let Some(poll) = self.poll_of(device).filter(|_| has_sensor) {
+            queue.schedule(queue.now + poll / 2, Input::Polling(device, Exchange::PostDue(host).into()));
         }
     }
 

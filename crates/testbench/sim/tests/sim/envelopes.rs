@@ -120,3 +120,11 @@ fn a_tree_that_has_lost_every_disk_allows_for_the_limits_that_its_clients_keep()
     let record = passed(&case, &real(with_script(&script))).record;
     assert!(allotments(&record, 3).any(|one| one.terms.held.most.export_mw > 0.004));
 }
+
+#[test]
+#[should_panic(expected = "too wide for any proof")]
+fn known_issue_connections_whose_floors_may_collapse_a_balanced_voltage_fail_every_session() {
+    let case = small_scenario(750077).0.with_connections(1.0, 1.0, 750077);
+    let first = &passed(&case, &Options::default()).summary.sessions[0];
+    assert!(first.applied_s.is_some(), "{:?}", first.reason);
+}
