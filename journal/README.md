@@ -46,6 +46,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [When wasting power pays](paid-losses.md): why the iteration cycled on unbalanced feeders whose losses earn money, and attempts at a lower bound there.
 - [Ranges](ranges.md): proving all that a device without a setpoint may do, and when a commit is marked instead.
 - [Too wide](too-wide.md): ranges that no tangent can follow, steppers that cannot be read, and a window that is just out of reach.
+- [A jump in the price](price-jumps.md): why reactive power swung under a hub until the iterate diverged, and a false "no solution".
 - [Four traces in the largest tree](four-traces.md): an exporting line's room, buffers in a new fleet, and jumps in the price.
 - [Marks](marks.md): letting the commit work them out, and the room of a rating whose flow can reverse.
 

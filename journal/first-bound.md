@@ -1,7 +1,7 @@
 # A bound that serves at the first try
 
 **Where things stand.** An unbalanced tree has three ways to a lower bound, and the first serves nearly all sessions. A negative price no longer makes losses earn money.
-Sessions still fail where a three-phase inverter is far too large for its neutral, where inverters have no reactive power, behind a bound on export with cheap losses, and now and then after a great jump in the price.
+Sessions still fail where a three-phase inverter is far too large for its neutral, where inverters have no reactive power, and behind a bound on export with cheap losses. [Great jumps in the price](price-jumps.md) no longer fail any.
 
 *From outside the repository:* the public feeders, and a scratch harness that settles the real solvers once, saves their estimates, and casts a wave of real votes for each variant. Figures *at rest* are from that.
 
