@@ -27,8 +27,6 @@ macro_rules! passes {
 still_fails! {
     known_issue_a_device_on_a_curve_is_left_out_for_reading_another_phase:
         7210044_u64, "--sensors --curves --orders --device-request-ms 20" => "was left out, although nothing had failed";
-    known_issue_a_curve_holds_a_collapsed_voltage_down:
-        7940006828_u64, "--curves --sites --device-request-ms 20" => "the plant was beyond its limits";
     known_issue_a_bus_with_second_copies_drops_its_setpoints_for_no_newer_session:
         8100308_u64, "--curves --caps --meters" => "dropped its setpoints for no newer session";
     known_issue_a_distant_connection_keeps_limits_that_expose_a_voltage:
@@ -57,6 +55,9 @@ passes! {
     no_limit_rises_at_a_bus_that_restarts_late: 760191_u64, "--connections --orders";
     connections_keep_their_floors_beside_an_old_release:
         770068_u64, "--unbalanced --zip --steppers --curves --caps --connections --upgrades --orders --poll-s 5 --layout real";
+    a_curve_holds_no_collapsed_voltage_down: 7940006828_u64, "--curves --sites --device-request-ms 20";
+    nor_do_two_curves_at_one_bus:
+        7950000729_u64, "--curves --bounds --upgrades --orders --further-orders --device-request-ms 20 --layout real";
     a_load_whose_cap_is_lifted_in_a_changeover_is_released:
         7940009246_u64, "--curves --orders --device-request-ms 20 --layout real";
     an_untimed_inverter_rests_at_its_cap_whatever_its_steps:

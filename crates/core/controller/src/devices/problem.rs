@@ -16,6 +16,7 @@
 //! **Curves and caps** are added to the voted injections afterwards, so neither the solver nor the certificate knows of them.
 
 use super::{Devices, LeftOut, Sensitivity};
+use crate::tree_wide::short_of_nose;
 use feederwide_agreement::Stance;
 use feederwide_model::{
     Allotment, Bid, Correction, Curve, DeviceRange, Forecast, InjectionRange, Power, Resolution, Setpoint,
@@ -210,7 +211,7 @@ impl Problem {
             let setpoint = Setpoint { cap, ..power.into() };
             if device.has_curve() && !resolution.lacks_curves && slopes[index] > 0.0 {
                 let factor = self.correction.terminal_factor(&self.site);
-                return Some(
+                return Some(short_of_nose(
                     Setpoint { widening_pu: widening_pu.map(|own| scaled_widening(own, factor)), ..setpoint }
                         .with_curve(
                             device,
@@ -218,7 +219,9 @@ impl Problem {
                             slopes[index],
                         )
                         .sparing_real_power(&self.site, device),
-                );
+                    &self.site,
+                    device,
+                ));
             }
             Some(setpoint)
         };

@@ -13,7 +13,7 @@
 //! With the slope `rating × LOOP_GAIN / G`, no error in the voltages comes back more than `LOOP_GAIN` times as large, in
 //! the linear model. All this changes only with the network. A device whose swing is not yet known has no slope.
 
-use feederwide_model::{Device, Port, STEEPEST_SLOPE, Site};
+use feederwide_model::{Device, Port, STEEPEST_SLOPE, Setpoint, Site};
 use nalgebra::{DMatrix, DVector};
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +111,20 @@ impl Slopes {
         let curves = site.devices.iter().filter(|device| device.has_curve());
         Some(curves.fold(currents, |sum, device| sum + device.s_max_mva * shares(site, device)))
     }
+}
+
+/// The same `setpoint`, with a curve that ends where more reactive power would surely lower its voltage. A voltage that had once
+/// fallen would otherwise be held down by the curve.
+///
+/// If the curves give the share `u` of their ratings, it rises by about `G u - (R u)² / 2`, where `R` is the swing by resistance.
+/// The bus knows only its own line's part of that, and only on a balanced feeder.
+pub(crate) fn short_of_nose(setpoint: Setpoint, site: &Site, device: &Device) -> Setpoint {
+    let Some(line) = site.line.filter(|_| site.wiring.is_none()) else { return setpoint };
+    let rated_mva: f64 = site.devices.iter().filter(|one| one.has_curve()).map(|one| one.s_max_mva).sum();
+    let swing_pu = LOOP_GAIN * device.s_max_mva / setpoint.slope;
+    let nose_q = (device.s_max_mva * swing_pu / (line.r_pu * rated_mva).powi(2)).max(setpoint.q.abs());
+    let is_beyond = nose_q < setpoint.most_injected_q.unwrap_or(setpoint.most_q);
+    Setpoint { most_injected_q: is_beyond.then_some(nose_q).or(setpoint.most_injected_q), ..setpoint }
 }
 
 /// `|N|` and `|X|`, unless this is the source.
