@@ -263,7 +263,7 @@ Seeds 7920000081, 95 and 798, and 5330000010, which we had feared to be regressi
 | 471009157, 57002641 | Devices are released with no new commit: beside a second copy, or after a pause throughout a switch. |
 | 2340000309 with `--mixed --bounds --orders --further-orders`, and probably 6100007511 | A setpoint that equals the device's parking ends with the order, while the host has no lease. |
 | 71001079 with `--modems --upgrades --sites --layout real`; 8800000137, 9940000228 | Behind slow modems, the calm last session fails, probably for [a queue that is not seen](../docs/known-issues.md#slow-modems). |
-| 6100002598; 9950000089 with `--curves --caps --meters --device-request-ms 200`, and without `--mixed` | A device's timer runs out in a changeover, while its host's only witness is dead. |
+| 6100002598, with some timings | A device's timer runs out in a changeover, while its host's only witness is dead. `hosts::witnesses` has a scripted test of that loss of the lease. |
 | 471003797, 671008169, 671031022, 671004367, 1300101106, 3100002368 | A bus that has not voted reports `in_doubt`, after a clock has stood still or been ahead. |
 | 671001919, 6100005845, and 57104357 with `--failover` | The same, around a switch. |
 | 2332000118 with `--bounds --curves --caps --orders` | The same, beside a second copy whose clock stands still. |

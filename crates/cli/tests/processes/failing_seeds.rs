@@ -47,8 +47,6 @@ still_fails! {
         7940002423_u64, "--curves --caps --upgrades --orders --sites --poll-s 5 --layout real" => "was left out, although";
     known_issue_a_reload_parks_a_load_that_its_cap_held_at_0:
         6100004126_u64, "--mixed" => "fell back at";
-    known_issue_a_timer_runs_out_in_a_changeover_while_the_only_witness_is_dead:
-        6100002598_u64, "--mixed" => "fell back at";
 }
 
 passes! {
