@@ -90,7 +90,7 @@ def test_a_stepped_run_shows_the_limits_that_its_record_has(command: Any, tmp_pa
 def test_the_report_shows_the_limits(command: Any, browser: Any, tmp_path: Path) -> None:
     case, record = tmp_path / "case", tmp_path / "record"
     command("generate", case, "--region", "--trees", "1", "--buses", "160", "--depth", "16", "--start", "11.5", "--sessions", "1", "--connections", "1")
-    command("sim", case, "--out", record, "--layout", "real", "--machines", "3")
+    assert "curtailed 0.0 kWh" not in command("sim", case, "--out", record, "--layout", "real", "--machines", "3")
     command("report", case, record)
     page = browser.new_page()
     page.goto((record / "report.html").as_uri())

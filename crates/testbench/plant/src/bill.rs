@@ -2,7 +2,7 @@
 
 use feederwide_grid::fairness::Loss;
 use feederwide_grid::{PowerFlow, Problem, SESSIONS_AN_HOUR};
-use feederwide_model::{DeviceId, DeviceKind, KW_PER_MW, Power};
+use feederwide_model::{DeviceId, KW_PER_MW, Power};
 use serde::{Deserialize, Serialize};
 
 /// The totals of a run. Those of an outage are the difference from the same run without it.
@@ -48,13 +48,13 @@ impl Ledger {
         self.advance(time_s);
         let money = state.map_or(0.0, |state| problem.cost(outputs, state));
         let [available_kwh, curtailed_kwh] =
-            [problem.solar_available_mw(), curtailed_mw(problem, outputs)].map(|mw| KW_PER_MW * mw);
+            [problem.sun_mw(), curtailed_mw(problem, outputs)].map(|mw| KW_PER_MW * mw);
         self.hourly = (money, Loss { available_kwh, curtailed_kwh });
         self.losing = Loss::of_each(problem, outputs.iter().copied());
     }
 }
 
 pub(crate) fn curtailed_mw(problem: &Problem, outputs: &[Power]) -> f64 {
-    let solar = problem.devices().zip(outputs).filter(|((_, device, _), _)| device.kind == DeviceKind::Solar);
-    solar.map(|((.., range), output)| range.p_ref - output.p).sum()
+    let solar = problem.devices().zip(outputs).filter(|((_, device, _), _)| device.can_lose_sun());
+    solar.map(|((.., range), output)| range.p_ref.max(0.0) - output.p.max(0.0)).sum()
 }

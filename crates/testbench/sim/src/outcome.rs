@@ -137,7 +137,10 @@ impl<'a> OutcomeCounter<'a> {
             HostEvent::Told(Order::Apply { session, ref setpoints, .. }) if bus.ordered < session => {
                 bus.ordered = session;
                 let row = self.rows.entry((session, tree())).or_default();
-                row.outcome.left_out += setpoints.iter().filter(|setpoint| setpoint.is_none()).count();
+                let devices = self.case.sites()[entry.bus].devices.iter();
+                let connections = devices.filter(|device| device.is_connection()).count();
+                let untold = setpoints.iter().filter(|setpoint| setpoint.is_none()).count();
+                row.outcome.left_out += untold.saturating_sub(connections);
             }
             HostEvent::SpedUp(session, time_scale) => {
                 let row = self.rows.entry((session, tree())).or_default();

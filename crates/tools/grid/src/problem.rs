@@ -290,6 +290,12 @@ impl<'a> Problem<'a> {
         solar.map(|(_, _, range)| range.p_ref).sum()
     }
 
+    /// That, and what the connections prefer to export.
+    pub fn sun_mw(&self) -> f64 {
+        let sunny = self.devices().filter(|(_, device, _)| device.can_lose_sun());
+        sunny.map(|(_, _, range)| range.p_ref.max(0.0)).sum()
+    }
+
     /// What the devices would do if nobody managed them.
     pub fn preferred_setpoints(&self) -> Vec<Power> {
         let preferred = |(_, device, range): (usize, &Device, DeviceRange)| {

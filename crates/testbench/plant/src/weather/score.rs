@@ -52,7 +52,7 @@ impl Tally {
                 self.overload_s += span_s * f64::from(overload > tolerance::CURRENT_SHARE);
                 self.worst_pu = self.worst_pu.max(outside_pu);
             }
-            self.available_mws += span_s * problem.solar_available_mw();
+            self.available_mws += span_s * problem.sun_mw();
             self.curtailed_mws += span_s * crate::bill::curtailed_mw(&problem, &outputs);
             self.cost_s += span_s * problem.cost(&outputs, state);
         }

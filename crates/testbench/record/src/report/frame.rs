@@ -118,8 +118,8 @@ impl Frame {
             if has_connections {
                 add_limits(history, session, columns);
             }
-            let [available_kwh, curtailed_kwh] = [problem.solar_available_mw(), solar_curtailed_mw]
-                .map(|mw| KW_PER_MW * mw / SESSIONS_AN_HOUR);
+            let [available_kwh, curtailed_kwh] =
+                [problem.sun_mw(), solar_curtailed_mw].map(|mw| KW_PER_MW * mw / SESSIONS_AN_HOUR);
             let applied_s = history.first_where(session, |event| event.kind == Kind::Apply);
             trees.push(TreeTotals {
                 began: start_s.is_finite(),

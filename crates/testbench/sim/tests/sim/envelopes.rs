@@ -29,6 +29,7 @@ fn homes_that_poll_every_five_minutes_share_their_streets_with_dispatched_device
     let trial = passed(&case, &options);
     let verdict = verify(&case, &trial.record, &trial.summary.allowances(&options)).unwrap();
     assert!(Served::total(&verdict.served).share() > 0.97 && !trial.record.setpoints.is_empty());
+    assert!(trial.summary.sessions.iter().all(|session| session.left_out == 0));
     assert!(allotments(&trial.record, 3).any(|one| one.ground == Ground::Shared));
     assert!(allotments(&trial.record, 3).any(|one| one.limits.export_mw > 0.004));
     assert!(trial.record.exposed.iter().all(|row| row.session < Session(3)), "{:?}", trial.record.exposed);
