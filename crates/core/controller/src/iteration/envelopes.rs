@@ -35,7 +35,8 @@ impl Iteration {
         if urgency != Urgency::SessionOpen || !self.knows_of_connections() {
             return None;
         }
-        let (is_hurried, exposure) = (self.solver.approach().is_hurried(), self.solver.spread().exposure);
+        let (is_hurried, exposure) =
+            (self.strategy.approach(site).is_hurried(), self.solver.spread().exposure);
         let [high, low, current] = exposure.0.map(|reach| is_hurried && reach != Reach::Kept);
         let [for_voltage, for_current] = self.solver.lacks_room();
         let lacks = [for_voltage || high || low, for_current || current].map(|lacks| lacks && has_stepped);
