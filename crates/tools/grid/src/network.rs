@@ -118,7 +118,7 @@ impl Network {
             let (first_bus, first_device) = (network.sites.len(), network.devices.len());
             let mut stack = vec![source];
             while let Some(at) = stack.pop() {
-                network.append(&specs[at])?;
+                network.append(&mut specs[at])?;
                 stack.extend(children[at].iter().rev());
             }
             let tree = network.measure(first_bus..network.sites.len(), first_device..network.devices.len());
@@ -130,8 +130,8 @@ impl Network {
         }
     }
 
-    /// Adds a bus whose parent has been added.
-    fn append(&mut self, spec: &BusSpec) -> Result<(), NetworkError> {
+    /// Adds a bus whose parent has been added, and takes its phases.
+    fn append(&mut self, spec: &mut BusSpec) -> Result<(), NetworkError> {
         let index = self.sites.len();
         let mut devices = spec.devices.clone();
         devices.sort_by_key(|device| device.id);
@@ -144,7 +144,7 @@ impl Network {
         }
         let parent = spec.feed.map(|(parent, _)| self.bus_indices[&parent]);
         let wiring = self.wire(spec, parent).map_err(|error| NetworkError::Wiring(spec.bus, error))?;
-        self.phase_specs.push(spec.phases.clone());
+        self.phase_specs.push(spec.phases.take());
         self.links.push(parent.map(|parent| (parent, self.links[parent].len())).into_iter().collect());
         self.depths.push(parent.map_or(0, |parent| self.depths[parent] + 1));
         if let Some(parent) = parent {

@@ -169,13 +169,14 @@ pub(super) fn read_network(folder: &Path) -> Result<(Network, Vec<(DeviceId, Cha
     let path = folder.join(BUSES.0);
     let mut buses = read_buses(&path)?;
     let charges = read_devices(&folder.join(DEVICES.0), &mut buses, &read_referred(&folder.join(BUSES.0))?)?;
-    let mut specs: Vec<_> = buses.values().map(|(_, spec)| spec.clone()).collect();
+    let (rows, mut specs): (BTreeMap<_, _>, Vec<_>) =
+        buses.into_iter().map(|(bus, (row, spec))| ((bus, row), spec)).unzip();
     super::limits::read(folder, &mut specs)?;
     super::jumps::read(&path, &mut specs)?;
     super::steppers::read(folder, &mut specs)?;
     let network = Network::new(specs).map_err(|error| match error {
         NetworkError::UnknownParent(bus, _) | NetworkError::Loop(bus, _) | NetworkError::Wiring(bus, _) => {
-            InputError::in_row(&path, buses[&bus].0, error)
+            InputError::in_row(&path, rows[&bus], error)
         }
         NetworkError::RepeatedBus(_) | NetworkError::RepeatedDevice(_) => InputError::in_file(folder, error),
     })?;
