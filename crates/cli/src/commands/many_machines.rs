@@ -70,6 +70,9 @@ struct FleetFaults {
     /// The time from one forecast to the next.
     #[arg(long, value_name = "SECONDS", default_value = "300", value_parser = scenario::period, requires = "faults")]
     period_s: Duration,
+    /// Which links had the delay: slow, for all of them, or real, for only those between hosts.
+    #[arg(long, value_name = "NAME", default_value = "real", requires = "faults")]
+    layout: LinkLayout,
 }
 
 impl FleetFaults {
@@ -79,7 +82,7 @@ impl FleetFaults {
             faults: Faults::Scripted(Script::read(script)?),
             hosts: hosts::read(list)?,
             period: self.period_s,
-            layout: LinkLayout::Real,
+            layout: self.layout,
             policy,
             ..Options::default()
         };

@@ -52,6 +52,9 @@ fn a_dead_site_and_one_that_is_cut_off_hide_their_devices_and_the_rest_are_serve
     assert_eq!(told.find(|&device| hidden.lines().any(|other| other == device)), None);
     assert!(hosts[..5].iter().map(|host| host.metric("takeovers_total")).sum::<f64>() >= 2.0);
 
+    bench.succeed(&format!("merge case results {FLEET} --layout slow --out slow"));
+    assert_says(&bench.read("slow/allowances.json"), "\"min_delay_s\": 0.05");
+
     let usage = bench.read(&format!("results/{}/usage.csv", hosts[0].name()));
     assert_says(&usage, "sent_bytes,received_bytes,sent,received\n");
     let last =
