@@ -115,6 +115,14 @@ fn a_balanced_tree_commits_beside_old_limits_that_are_far_too_high() {
 }
 
 #[test]
+fn limits_rise_only_in_the_session_after_a_hurried_one() {
+    let script = script("who = { machine = 0 }; session = 1; for_s = 25", "'pause'");
+    let record = passed(&streets(1.0, 0.0005, 2), &real(with_script(&script))).record;
+    let have_risen = |session| allotments(&record, session).filter(|one| one.terms.narrowing < 2).count();
+    assert!(have_risen(2) > 3 * have_risen(1), "{} and {}", have_risen(1), have_risen(2));
+}
+
+#[test]
 fn a_tree_that_has_lost_every_disk_allows_for_the_limits_that_its_clients_keep() {
     let case = streets(1.0, 0.0005, 3);
     let script = script("who = 'all'; session = 2; after_s = 280; for_s = 2", "'kill', disk = 'empty'");
