@@ -249,7 +249,7 @@ fn blocks_prove_a_dark_site_on_an_unbalanced_tree_within_ten_seconds() {
 /// The home dies in the instant in which its shard is handed back, twice, so the standby starts the controllers anew each time.
 #[test]
 fn a_standby_that_takes_a_dark_shard_back_from_a_handover_keeps_its_devices_ranges() {
-    for gap_s in [21.55, 21.6, 21.65, 21.7, 21.75, 21.8] {
+    for gap_s in [20.125, 20.825, 20.925, 21.075, 21.225, 21.55, 21.6, 21.65, 21.7, 21.75, 21.8, 22.575] {
         let keys = format!(
             "session = 1; after_s = 240; for_s = {}; flaps = {{ times = 9, gap_s = {gap_s} }}",
             56.0 - gap_s
