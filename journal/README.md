@@ -120,6 +120,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Files as people save them](inputs.md): near misses in a header, and imports that said nothing.
 
 ## Testing and measuring
+- [What a host costs](host-cost.md): bytes by their kind, huge pages and a profiled build for the simulator, and a bus with 2,000 children.
 - [The simulator](simulator.md): making it fast, parallel and exactly repeatable, and where the processor's time goes.
 - [Accepting a region](accepting-a-region.md): why the largest tree was slow, the checks of sessions round a dark site, and the full size, which misses its target.
 - [Measuring a region](measuring-a-region.md): the real layout, the synthetic region and its outages, and the served share.

@@ -43,4 +43,4 @@ A host in a set of more than seven also answers the members of its other groups.
 ## Links between hosts
 They are 1.1 GB of the region's 3.7, and grow with the length of a session. Sending their votes and iterates as differences was not built. [Rarer votes](unread-copies.md#rarer-waves) lost.
 
-**The builds that were timed.** [The results](../docs/results.md#what-a-host-costs) compare f51b563a with b6437314 on seven hosts, and with 08da1faf where every link is slow. The rise in the latter is not traced.
+**The builds that were timed.** The results of 0.3.0 compared f51b563a with b6437314 on seven hosts, and with 08da1faf where every link is slow. The rise in the latter is not traced.

@@ -96,6 +96,8 @@ It now asks five hosts of a dark tree every 2 s, and issues at the first finding
 It still waits for a session that is open, and issues none in a period's last 75 s. `publish` alone repeats nothing.
 
 ## What stands in the way
+[A later entry](host-cost.md) counts the bytes by kind, and mends the hub and the handback.
+
 - **Bytes.** A group of 21 sends over four datagrams a second even at rest, which is 1 GB. Copies go to five standbys. Asking only a majority and two more, or sleeping witnesses, would be next.
   Outages raise the mean and the busiest, which is not traced. A link to a dark site writes to every candidate, and a host that is cut off never rests.
 - **Writes and memory** were not worked on. Nor were the links' own heartbeats.
