@@ -48,6 +48,20 @@ The first session of `generate --unbalanced --start 18 --seed 510002`, with 12,0
 **A false miss at a negative price.** With energy at -200, a feasible tree of 30 buses failed in 2 of 10 draws of its links, and later in 6, each time blaming a voltage 0.011 pu too high.
 An inverter had come to rest on the wrong side of its circle. Runaway prices used to end that, by letting losses earn nothing, but the nearest miss keeps prices bounded. Losses now earn nothing during that search too, and 20 of 20 draws commit.
 
+## How soon best effort commits
+
+These are evenings of regions with 1,200 buses and half as much load again (`generate --region --trees 1 --start 18.5 --sessions 2`), in the real layout. The iterate is at rest within a few seconds, and the rest is a wait for the proof of the cost.
+
+**A limit that only just gives way was overcharged.** Its parabola was at least two tolerances wide, which charges up to half a tolerance at the price of an excess: 50 an hour, of an optimum of 520.
+A narrow region has a tenth of the errors, so its parabola is now as much narrower. Seed 6251's second session was unproved after 48 s, and is proved after 20.5. The other eleven sessions of six seeds did not change by more than 0.1 s, and took 1.6 to 11.3 s.
+A parabola of 0.3 tolerances in the wide regions too raised one upper bound by 18%.
+
+Refusing to spread a rating's multiplier where that costs the whole tolerance gained 1.7 s in one of eight sessions, and was not kept.
+
+**Seed 6241 still waited 48 s** when last run, before that change. Its bound stayed 4% under the local optimum that `solve` finds, with both ends of the band binding. Nothing tells the centre that a gap will never close, and committing sooner would give up proofs that do come.
+
+**A strict session still fails only at its deadline.** A device that returns or a real forecast can yet give it a solution, and the miss is evidence and no proof. The status names the limit long before.
+
 ## Deep trees still name no limit
 
 `generate --unbalanced --buses 500 --depth 220 --start 18.3 --sessions 1` shows the fault of the full size in seconds. In `sim`, seeds 1 and 2 failed as "not converged", and seed 3 named no limit.

@@ -48,3 +48,19 @@ One round of these trials was wasted on time limits that a healthy run did not m
 ## No blame without a power flow
 A solution that is over 0.6 pu from its voltage without load is no power flow, since its legs are not expanded there. Such a bus now withdraws its blame. If the tree is searching for its nearest miss, it [begins again](strategy.md), once.
 The second attempt comes after the first refinement, so it skips no time. That restart has no test of its own, and we did not measure what it gains. A session that diverges twice still ends with "no setpoints were found", and names no limit.
+
+## On new seeds
+These are [the public feeders' days](first-bound.md#whole-sessions) of eight sessions, on seeds 301 to 303, once each.
+
+| feeder | committed | slowest, s |
+| --- | --- | --- |
+| IEEE 13, 34, 37 and 123 | 96 of 96 | 6.3 |
+| K1 | 24 of 24 | 12.7 |
+| European low-voltage | 16 of 16 | 13.8 |
+| ckt5 | 8 of 8 | 6.3 |
+| ckt7 | **11 of 16** | 12.6 |
+
+In OpenDSS no commit was more than 0.0007 beyond a limit. All five failures are on seed 301, which puts an inverter of 695 kVA on one 208 V service, and has both ends of the band binding. Two had a gap, and three did not converge. We ran one of those alone, and it failed before this change too.
+On the development seeds 101 to 103, ckt7 commits 18 of 24, where it did 17. The two seeds that fail have [weak neutrals](three-phase-inverters.md#what-remains-unprovable) too.
+
+**CRE21 gained nothing.** Its four sessions take about 70 core-seconds in `sim`. Four fifths of the steps are in the cold one, at about 175 for a bus, and the profile is as flat as before.

@@ -117,6 +117,19 @@ fn best_effort_proves_the_cost_of_a_sagging_unbalanced_feeder() {
     assert!(is_proved(&session), "its cost is unproved");
 }
 
+/// The load takes its voltage to 0.9488 pu. So near the limit, a wide parabola would charge 7% more than the excess costs.
+#[test]
+fn best_effort_proves_the_cost_of_a_limit_that_only_just_gives_way() {
+    let case = crate::obedience::case_of([
+        "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,1,,,,1,1,0\n1,0,1,0.5,0,,0.95,1.05,\n",
+        "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,1,solar,1,0,-15,0,0\n",
+        "session,energy_price,loss_price\n1,60,50\n",
+        "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,,1,97.157,0,,\n1,1,0,1,0,,0,0\n",
+    ]);
+    let only = checked(&case, &best_effort()).remove(0);
+    assert!(is_proved(&only) && only.exceeded == 1, "{only:?}");
+}
+
 #[test]
 fn best_effort_declares_nothing_where_the_limits_can_be_kept() {
     let sessions = checked(&sunny(100, 10, 5), &best_effort());
