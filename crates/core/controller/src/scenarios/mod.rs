@@ -80,6 +80,8 @@ struct Prepared {
     energy_price: f64,
     effort: Effort,
     needs_step: bool,
+    /// A guess whose prices have run away would never come to rest. So it ends once it has told its neighbours of that.
+    has_ended: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -176,7 +178,7 @@ impl Scenarios {
             // A balanced scenario takes the place of the soft start.
             solver.set_diameter(site.wiring.is_none().then_some(0));
             solver.set_forecast(&forecast, slowed(now));
-            Some(Prepared { solver, energy_price: forecast.energy_price, effort, needs_step: true })
+            Some(Prepared { solver, energy_price: forecast.energy_price, effort, needs_step: true, has_ended: false })
         };
         self.iterates = SCENARIOS.iter().enumerate().map(prepare).collect();
         self.find_step_wanted();
@@ -207,7 +209,7 @@ impl Scenarios {
     pub fn begin_session(&mut self, site: &Site, forecast: &Forecast, now: Instant) -> Option<&Solver> {
         let base = self.base.as_ref()?;
         if site.wiring.is_some() {
-            return self.iterate(EMPTY);
+            return self.iterate(EMPTY).filter(|guess| !guess.is_infeasible());
         }
         self.sampling = Some(Sampling {
             until: now + SAMPLING_TIME,
@@ -303,7 +305,9 @@ impl Scenarios {
             {
                 // The hops of an unbalanced tree's one scenario are as short as a session's.
                 let time_scale = if site.wiring.is_some() { CLOCK_DIVISOR as u32 } else { 1 };
+                let had_run_away = site.wiring.is_some() && prepared.solver.is_infeasible();
                 prepared.solver.step_at_time_scale(site, time_scale, slowed(now));
+                prepared.has_ended = had_run_away && prepared.solver.is_infeasible();
                 (prepared.needs_step, *stepped) = (false, true);
             }
         }
@@ -324,7 +328,9 @@ impl Scenarios {
 impl Prepared {
     fn step_wanted(&self) -> Option<Instant> {
         let unslowed = |at: Instant| Instant::from_micros(at.as_micros().saturating_mul(CLOCK_DIVISOR));
-        if self.needs_step {
+        if self.has_ended {
+            None
+        } else if self.needs_step {
             Some(Instant::default())
         } else {
             Some(unslowed(self.solver.next_step()?) + self.effort.rest)
