@@ -178,7 +178,13 @@ impl Scenarios {
             // A balanced scenario takes the place of the soft start.
             solver.set_diameter(site.wiring.is_none().then_some(0));
             solver.set_forecast(&forecast, slowed(now));
-            Some(Prepared { solver, energy_price: forecast.energy_price, effort, needs_step: true, has_ended: false })
+            Some(Prepared {
+                solver,
+                energy_price: forecast.energy_price,
+                effort,
+                needs_step: true,
+                has_ended: false,
+            })
         };
         self.iterates = SCENARIOS.iter().enumerate().map(prepare).collect();
         self.find_step_wanted();

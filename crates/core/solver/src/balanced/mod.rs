@@ -316,7 +316,7 @@ impl Iterate {
             [supply.z, waste],
             [current, self.point.magnitudes().1, waste],
             [part * allowance, allowance],
-            step.elapsed_s,
+            [step.elapsed_s; 2],
         )
     }
 
