@@ -30,6 +30,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Deep networks](deep-networks.md): margins, corrected votes, equivalent networks and other attempts to save a round trip.
 - [Scenarios](scenarios.md): solving likely forecasts between sessions, to be ready for sudden changes and cold starts.
 - [Every link slow](slow-links.md): votes that wait for no answer, the credit for room, and room that is rehearsed and held.
+- [First sessions of deep unbalanced trees](first-sessions.md): a guess with soft limits, corrected votes, and the hops that are still missing.
 - [Planning rows](planning-rows.md): what a deep unbalanced tree solves before its first forecast.
 - [Sessions that fail](missed-sessions.md): their causes, dropping an iterate that leads nowhere, and when a limit is blamed.
 - [Letting the proof steer](strategy.md): guesses that left no solution, regions that ran out, and remedies for findings in place of a timetable.

@@ -44,3 +44,4 @@ The rows need time. With the forecast as soon as the tree had formed, the first 
 ## What stands in the way
 **The first session of `generate --unbalanced` at 12,000 buses still fails.** With the rows, 120 s ahead and on `bursty` links, it failed on all of the new seeds 942002 to 942005: twice for a gap, once for want of a lower bound, and once as not converged.
 The one warm session that followed was decided after 23.8 s. None is traced. The rows are solved without limits, and these trees' limits bind along the trunk, which is our guess at the cause.
+They were [traced and mended later](first-sessions.md). The rows are now solved with soft limits, and only a low voltage makes `provision` refuse them.
