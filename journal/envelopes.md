@@ -36,7 +36,7 @@ Of 100 seeds from 750000 with orders, 5 failed to recover. Offering the floors a
 | That mend then stopped the *next* session's rises, in one real run of eight. It had asked the solver, which keeps its last approach until it steps. | It asks the strategy. The saved vote's step, a 2, showed the cause. |
 | A host of 0.4.0 passes on no narrowing (770068). | Its tree keeps the floors. |
 
-With those, 3 of 500 seeds from 7730100000 fail `--mixed --connections`: 15 does not recover, and 68 and 277 overstate a mark. None is traced. Half of that sweep's sessions fail. Beside its faults, floors of 1.5 kW can break its weak lines.
+With those, 3 of 500 seeds from 7730100000 fail `--mixed --connections`: 15 does not recover, and 68 and 277 overstate a mark. Of 100 from 7730200000 with orders alone, 43 is too wide for a proof and 83 is 10% too dear. None is traced. Half of those sweeps' sessions fail. Beside its faults, floors of 1.5 kW can break its weak lines.
 
 **Committing floors that break a limit was not built for the strict policy.** The expected point would have to lie below the floors, and dispatched solar would fill that room, which does not exist. Best effort commits them, and declares the excess.
 

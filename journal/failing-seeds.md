@@ -251,6 +251,7 @@ Seeds 7920000081, 95 and 798, and 5330000010, which we had feared to be regressi
 | seed | what the check finds |
 | --- | --- |
 | 8100001066, 2100001052, 7900000736, 7940002884; 8200001 with `--unbalanced --strained --caps --orders` | A silent device's range is too wide. |
+| 7730200083 with `--connections --orders` alone | A commit with connections at their floors costs 10% too much **(wrong answer)**. |
 | 7730100068 and 7730100277, with `--connections` | A mark is wider than any range can explain. |
 | 6400002375, 7940006199, 7940002423 | A polling client is late or left out. |
 | 7940005155, 7940001003, 7940003069; 9170049 with `--unbalanced --strained` | The calm last session fails. |

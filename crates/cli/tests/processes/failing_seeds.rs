@@ -29,6 +29,8 @@ still_fails! {
         7210044_u64, "--sensors --curves --orders --device-request-ms 20" => "was left out, although nothing had failed";
     known_issue_a_bus_with_second_copies_drops_its_setpoints_for_no_newer_session:
         8100308_u64, "--curves --caps --meters" => "dropped its setpoints for no newer session";
+    known_issue_a_commit_beside_connections_at_their_floors_is_too_dear:
+        7730200083_u64, "--connections --orders" => "over the optimum";
     known_issue_a_distant_connection_keeps_limits_that_expose_a_voltage:
         771356_u64, "--unbalanced --connections --meters --device-request-ms 20 --layout real" => "although the floors keep that";
     known_issue_an_unproved_commit_costs_more_than_the_fallbacks:
