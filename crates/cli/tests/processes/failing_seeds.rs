@@ -31,8 +31,6 @@ still_fails! {
         8100308_u64, "--curves --caps --meters" => "dropped its setpoints for no newer session";
     known_issue_a_commit_beside_connections_at_their_floors_is_too_dear:
         7730200083_u64, "--connections --orders" => "over the optimum";
-    known_issue_a_distant_connection_keeps_limits_that_expose_a_voltage:
-        771356_u64, "--unbalanced --connections --meters --device-request-ms 20 --layout real" => "although the floors keep that";
     known_issue_an_unproved_commit_costs_more_than_the_fallbacks:
         5243_u64, "--strained" => "over that of the fallbacks";
     known_issue_a_silent_untimed_device_that_is_moved_is_not_waited_for:

@@ -1,7 +1,7 @@
 //! Connections, which get limits on their export and import.
 
 use crate::{breaches, clean_sweep, passed, script, with_script};
-use feederwide_channel::LinkLayout;
+use feederwide_channel::{LinkLayout, Profile};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate, generate_region};
 use feederwide_model::{Allotment, Ground, Limit, Session};
@@ -136,4 +136,11 @@ fn known_issue_connections_whose_floors_may_collapse_a_balanced_voltage_fail_eve
     let case = small_scenario(750077).0.with_connections(1.0, 1.0, 750077);
     let first = &passed(&case, &Options::default()).summary.sessions[0];
     assert!(first.applied_s.is_some(), "{:?}", first.reason);
+}
+
+#[test]
+#[should_panic(expected = "although the floors keep that")]
+fn known_issue_a_distant_connection_keeps_limits_that_expose_a_voltage() {
+    let case = small_scenario(771356).0.unbalanced(771356).with_connections(1.0, 0.0005, 771356);
+    passed(&case, &Options { links: Profile::Lan, ..Options::default() });
 }
