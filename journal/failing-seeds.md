@@ -243,6 +243,10 @@ We had taken the wide ranges for something that no design could narrow. But most
 
 The ranges that are left have several faults, and each is one that the bus could not know to be narrower: a session in doubt (7900001007), a witness that was away (7940002884), or a wrong clock (7940002991). The check names none of those, and we did not widen it.
 
+Of 5,500 further seeds from 7941000000, on three later builds that also draw connections and sensors, 42 failed. 14 of those have modems, and 9 too wide a range.
+Eleven were wrong answers, all with connections or sensors. Six of those pass on a later build. In 7941005185 a connection's new limits expose a voltage that its floors keep.
+In 7941002861, 4152, 5003 and 5229, devices with curves and sensors pass a limit for 1 to 5 s, by up to 0.006 pu. We did not trace those.
+
 Seeds 7920000081, 95 and 798, and 5330000010, which we had feared to be regressions, already passed before these mends. We did not trace why.
 
 ## Seeds of the known issues

@@ -77,6 +77,7 @@ Marking shorter ones would make nearly every question to a large fleet exit with
 
 A restarted bus tells its ranges anew, and its former vote stands. Its neighbour counted only a shrinking as a withdrawal, so it could be marked and credited for ranges that the commit did not list.
 It now counts a growth too, unless the tree is deep. No seed showed this, and the test is of the ledger alone. What it costs in time was not measured.
+By the code, a balanced tree can still do the same without a restart, if a range grows just after its bus's vote. Counting that too would cost each such session a round trip.
 
 ## What one fault can still do
 
