@@ -95,6 +95,8 @@ struct Found {
     rests_idle: bool,
     is_polled: bool,
     is_pending: bool,
+    /// Whether that is only another real power, for a setpoint that it has confirmed. One that sheds may always have one.
+    is_adjusting: bool,
     conflict: Option<String>,
     reading_time: Duration,
 }

@@ -163,6 +163,7 @@ impl DeviceVisits {
             rests_idle: reading.rests_idle,
             is_polled: reading.is_polled,
             is_pending: reading.pending.is_some(),
+            is_adjusting: matches!(reading.pending, Some(Change::Adjust(_))),
             conflict: reading.conflict.clone(),
             reading_time: reading.reading_time,
             ..Found::default()

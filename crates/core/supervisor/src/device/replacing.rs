@@ -75,7 +75,7 @@ impl DeviceVisits {
     }
 
     pub fn has_changed_in_place(&self) -> bool {
-        self.found.is_following && !self.found.is_pending
+        self.found.is_following && (!self.found.is_pending || self.found.is_adjusting)
     }
 
     /// `done` is a write that the driver has carried out.
