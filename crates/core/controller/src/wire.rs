@@ -292,7 +292,7 @@ layout! {
 
     struct corrections::Modelled { re, im, doubts };
 
-    struct corrections::Doubts { unmeasured, suspected, shaded };
+    struct corrections::Doubts { unmeasured, suspected, shaded, shed };
 
     struct corrections::Deviation { steps, distance_pu, is_of_device };
 }

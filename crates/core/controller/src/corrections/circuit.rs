@@ -6,7 +6,7 @@
 //! Each number has [`Doubts`]: how far it may be off although the records are right.
 
 use feederwide_model::{Complex, Consumption, Forecast, Leg, Legs, MOST_PHASES, Port, Position, Power, Site};
-use nalgebra::{DMatrix, Matrix3, Vector3};
+use nalgebra::{DMatrix, Matrix3, Matrix3x4, Vector3};
 use std::borrow::Cow;
 
 /// Padded with zeros to three phases.
@@ -20,21 +20,23 @@ const LOAD_ERROR: f64 = 0.2;
 pub(crate) struct Doubts {
     /// For devices whose powers are not known. What that explains is no evidence.
     pub unmeasured: f32,
-    /// For forecast loads, and for devices that measure other powers than they were told. What that explains only narrows limits.
+    /// For devices that measure other powers than they were told. What that explains narrows limits, and moves no curve.
     pub suspected: f32,
-    /// For inverters that measure less than they were told. A cloud is far likelier than a wrong meter, so that only keeps a
-    /// lower limit from being loosened.
+    /// For forecast loads, and inverters that measure less than they were told. A cloud or shedding is far likelier than a wrong
+    /// meter, so that only keeps a lower limit from being loosened.
     pub shaded: f32,
+    /// Likewise for forecast loads and the other devices that may have shed, and an upper limit.
+    pub shed: f32,
 }
 
 impl Doubts {
-    fn parts(self) -> [f64; 3] {
-        [self.unmeasured, self.suspected, self.shaded].map(f64::from)
+    fn parts(self) -> [f64; 4] {
+        [self.unmeasured, self.suspected, self.shaded, self.shed].map(f64::from)
     }
 
     /// What is left of a `share` by which a voltage is above the model's, as a reason to loosen a limit.
     pub fn discount(self, share: f64) -> f64 {
-        beyond(share, (self.suspected + if share > 0.0 { self.shaded } else { 0.0 }).into())
+        beyond(share, (self.suspected + if share > 0.0 { self.shaded } else { self.shed }).into())
     }
 }
 
@@ -66,7 +68,7 @@ pub(super) type Injection = (Power, Doubts);
 pub(super) struct Doubted {
     pub values: Phasors,
     /// A row for each phase.
-    pub doubts: Matrix3<f64>,
+    pub doubts: Matrix3x4<f64>,
 }
 
 impl Doubted {
@@ -74,7 +76,7 @@ impl Doubted {
         let at = |place: usize| phases.get(place).copied().unwrap_or_default();
         Self {
             values: Phasors::from_fn(|place, _| Complex::new(at(place).re.into(), at(place).im.into())),
-            doubts: Matrix3::from_fn(|place, nth| at(place).doubts.parts()[nth]),
+            doubts: Matrix3x4::from_fn(|place, nth| at(place).doubts.parts()[nth]),
         }
     }
 
@@ -87,8 +89,8 @@ impl Doubted {
     }
 
     pub fn doubts(&self, phase: usize) -> Doubts {
-        let [unmeasured, suspected, shaded] = [0, 1, 2].map(|nth| self.doubts[(phase, nth)] as f32);
-        Doubts { unmeasured, suspected, shaded }
+        let [unmeasured, suspected, shaded, shed] = [0, 1, 2, 3].map(|nth| self.doubts[(phase, nth)] as f32);
+        Doubts { unmeasured, suspected, shaded, shed }
     }
 }
 
@@ -108,7 +110,7 @@ pub(super) struct Circuit {
     loads: Vec<(Leg, Consumption)>,
     /// What each child draws, by this bus's phases, with the projection of its tie.
     children: Vec<(Phasors, Matrix3<Complex>)>,
-    doubts_mw: Matrix3<f64>,
+    doubts_mw: Matrix3x4<f64>,
 }
 
 /// The places among a bus's phases of those that the child on `port` is tied to.
@@ -150,7 +152,7 @@ impl Circuit {
             shunt: Matrix3::zeros(),
             loads: Vec::new(),
             children: Vec::new(),
-            doubts_mw: Matrix3::zeros(),
+            doubts_mw: Matrix3x4::zeros(),
         };
         if let Some(mut wiring) = site.wiring.as_deref().map(Cow::Borrowed) {
             let has_positions =
@@ -182,7 +184,10 @@ impl Circuit {
         }
         for (leg, load) in legs.all.iter().zip(&legs.loads) {
             for phase in [Some(leg.from), leg.to].into_iter().flatten() {
-                circuit.doubts_mw[(phase, 1)] += LOAD_ERROR * load.nominal().re.abs();
+                circuit
+                    .doubts_mw
+                    .fixed_view_mut::<1, 2>(phase, 2)
+                    .add_scalar_mut(LOAD_ERROR * load.nominal().re.abs());
             }
         }
         Self { fed_from: circuit.plain_places().filter(|_| !site.may_be_transformer()), ..circuit }

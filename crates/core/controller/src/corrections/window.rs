@@ -3,8 +3,8 @@
 use super::SensorFault;
 use super::circuit::{Doubts, Injection, beyond};
 use feederwide_model::{
-    ACCURACY_SHARE, Device, DeviceKind, DeviceRange, Instant, MOST_PHASES, Measurement, Power, Setpoint,
-    Site, Terminals,
+    ACCURACY_SHARE, ControlMode, Device, DeviceKind, DeviceRange, Instant, MOST_PHASES, Measurement, Power,
+    Setpoint, Site, Terminals,
 };
 use std::time::Duration;
 
@@ -165,8 +165,10 @@ impl Sensor {
         // A connection is told no power.
         let missed_p = if device.is_connection() { 0.0 } else { counted(p - told.p) };
         let shaded = if device.kind == DeviceKind::Solar { (-missed_p).max(0.0) } else { 0.0 };
-        let suspected = (missed_p + shaded).hypot(missed_q) as f32;
-        (Power { p, q }, Doubts { unmeasured: 0.0, suspected, shaded: shaded as f32 })
+        let may_shed = device.kind != DeviceKind::Solar && device.control == ControlMode::Curve;
+        let shed = if may_shed { missed_p.max(0.0) } else { 0.0 };
+        let suspected = (missed_p + shaded - shed).hypot(missed_q) as f32;
+        (Power { p, q }, Doubts { unmeasured: 0.0, suspected, shaded: shaded as f32, shed: shed as f32 })
     }
 }
 
