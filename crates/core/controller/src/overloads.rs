@@ -2,14 +2,14 @@
 //!
 //! Each bus tells its children the worst overload between itself and the source, by export and by import in turn. A line speaks up
 //! once it is overloaded, and goes on until it has had room to spare for a while. So a feeder within its ratings sends
-//! nothing. A bus whose phases all have room to spare sheds only for what the overload has beyond that room, since its records
-//! may have it on the wrong phase. All this belongs to no session, and none of it is saved: each number is soon replaced, or expires.
+//! nothing. A bus whose phases all have room to spare sheds only for what the overload has beyond that room, or once it has
+//! lasted, since the records may have it on the wrong phase. All this belongs to no session, and none of it is saved: each number is soon replaced, or expires.
 
 use crate::meter::{Meter, READING_LASTS};
 use crate::outage_notice::UNSUPPLIED;
 use crate::wire::{Reader, Writer};
 use feederwide_link::{Lane, Link, Update};
-use feederwide_model::{Instant, Measurement, Overload, PhaseReading, Site};
+use feederwide_model::{Instant, Measurement, Overload, PhaseReading, Site, tolerance};
 use std::time::Duration;
 
 pub(crate) const OVERLOAD_LANE: Lane = 4;
@@ -70,6 +70,8 @@ impl Message {
 struct Direction {
     own: Option<Overload>,
     speaks_until: Instant,
+    /// Unless its line is back within the tolerance by then, the overloaded phase cannot relieve it alone.
+    spares_until: Instant,
     /// From the parent.
     heard: Option<Overload>,
     told: Option<Overload>,
@@ -81,6 +83,9 @@ impl Direction {
     fn measure(&mut self, share: f64, is_import: bool, now: Instant) {
         if share > 0.0 || (now < self.speaks_until && share > -SPARE_ROOM) {
             self.speaks_until = now + QUIET_AFTER;
+        }
+        if share <= tolerance::CURRENT_SHARE {
+            self.spares_until = now + 2 * READING_LASTS;
         }
         let overload = Overload { share, is_import, measured_at: now, expires: now + READING_LASTS };
         self.own = (now < self.speaks_until && share > -Overload::MOST_ROOM).then_some(overload);
@@ -135,7 +140,9 @@ impl Overloads {
             let digits = site.wiring.as_ref().map_or(&[][..], |wiring| wiring.phases.digits());
             direction.spared[0] = spared(site, |_, digit| {
                 let own = phases.get(digits.iter().filter(|&&other| other < digit).count());
-                phases.len() == digits.len() && own.is_some_and(|&own| share(own) < worst - SPARE_ROOM)
+                now < direction.spares_until
+                    && phases.len() == digits.len()
+                    && own.is_some_and(|&own| share(own) < worst - SPARE_ROOM)
             });
         }
     }
