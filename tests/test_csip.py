@@ -99,13 +99,13 @@ def test_such_clients_get_each_session_s_curves_also_from_a_standby(program, tmp
         wait_for(lambda: [device["problem"] for device in fleet.status("devices") if device["step_kw"]] == [None] * 2)
         fleet.publish(1, sun_kw=9)
         wait_for(lambda: follows(fleet, 1))
-        wait_for(lambda: [device["v_pu"] for device in fleet.status("devices")] == [1, 1])
+        wait_for(lambda: [device["delivery"] for device in fleet.status("devices")] == ["verified"] * 2)
         check_curves()
         fleet.nodes[-1].kill()
         wait_for(lambda: follows(fleet, 1))
         fleet.publish(2, sun_kw=8)
         wait_for(lambda: follows(fleet, 2))
-        wait_for(lambda: [device["v_pu"] for device in fleet.status("devices")] == [1, 1])
+        wait_for(lambda: [device["delivery"] for device in fleet.status("devices")] == ["verified"] * 2)
         check_curves()
 
 

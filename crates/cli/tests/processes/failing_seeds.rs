@@ -26,7 +26,9 @@ macro_rules! passes {
 
 still_fails! {
     known_issue_a_device_on_a_curve_is_left_out_for_reading_another_phase:
-        7210044_u64, "--sensors --curves --orders --device-request-ms 20" => "was left out, although nothing had failed";
+        7210040_u64, "--sensors --curves --orders --device-request-ms 20 --layout real" => "was left out, although nothing had failed";
+    known_issue_a_sensor_s_error_sheds_at_the_proved_point:
+        7941005229_u64, "--curves --sensors --orders --poll-s 5" => "the plant was beyond its limits";
     known_issue_a_bus_with_second_copies_drops_its_setpoints_for_no_newer_session:
         8100308_u64, "--curves --caps --meters" => "dropped its setpoints for no newer session";
     known_issue_a_commit_beside_connections_at_their_floors_is_too_dear:

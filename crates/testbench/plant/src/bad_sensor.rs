@@ -16,7 +16,7 @@ const PHASE_DIFFERENCE_PU: (f64, f64) = (0.01, 0.055);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString, strum::Display, strum::VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum SensorDefect {
-    /// It gives nothing after its first reading.
+    /// It gives nothing after its first two minutes.
     Lost,
     /// Its readings are two minutes old.
     Late,
@@ -55,13 +55,13 @@ impl BadSensor {
 
     pub fn distort(&mut self, readings: &mut Readings) {
         let Some(right @ Terminals { power, v_pu }) = readings.devices[self.device] else { return };
-        if self.past.is_empty() || self.defect == SensorDefect::Late {
+        if self.past.is_empty() || matches!(self.defect, SensorDefect::Late | SensorDefect::Lost) {
             self.past.push_back(right);
             self.past.drain(..self.past.len().saturating_sub(LATE_READINGS));
         }
         let times = |factor: f64| Power { p: factor * power.p, q: factor * power.q };
         readings.devices[self.device] = match self.defect {
-            SensorDefect::Lost => Some(right).filter(|_| self.past[0] == right),
+            SensorDefect::Lost => Some(right).filter(|_| self.past.len() < LATE_READINGS),
             SensorDefect::Late | SensorDefect::Stuck => Some(self.past[0]),
             SensorDefect::Scaled => {
                 Some(Terminals { power: times(10.0), v_pu: v_pu.map(|v_pu| 10.0 * v_pu) })

@@ -416,24 +416,51 @@ fn clients_of_ieee_2030_5_get_curves_and_their_readings_correct_the_model() {
     assert!(share_at(&record, 3, 63) > 0.015, "{:?}", record.corrections);
 }
 
-/// The meter shows an export of 1% over its rating on the first phase alone.
+/// The meter shows an export on the first phase alone: at its rating, and then 2% over that.
 #[test]
-fn only_the_homes_on_an_overloaded_phase_shed_for_a_small_overload() {
+fn only_the_homes_on_an_overloaded_phase_shed_until_a_small_overload_has_lasted() {
     for layout in [LinkLayout::Real, LinkLayout::Slow] {
         let (case, folder) = (street(1).with_curves(), tempfile::tempdir().unwrap());
         let options = Options { layout, links: Profile::Lan, ..Options::default() };
         let mut simulation = Simulation::new(&case, &options, folder.path()).unwrap();
         simulation.advance(Duration::from_secs(30)).unwrap();
         let mut readings = Readings::none(&case);
-        for second in 0..20 {
+        for second in 0..30 {
             let phase =
                 |i_pu: f64| Some(PhaseReading { v_pu: 1.0 + 1e-5 * f64::from(second), i_pu, p: -i_pu });
-            readings.buses[1] = Some(Measurement::of_phases([0.101, 0.09, 0.09].map(phase)));
+            let first_pu = if second == 0 { 0.1 } else { 0.102 };
+            readings.buses[1] = Some(Measurement::of_phases([first_pu, 0.09, 0.09].map(phase)));
             simulation.measure(&readings);
             simulation.advance(Duration::from_secs(1)).unwrap();
-        }
-        for ((_, device), shed_mw) in case.network().devices().iter().zip(simulation.shed_mw()) {
-            assert_eq!(shed_mw.is_some(), device.id.0 % 10 == 1, "{layout}: device {}", device.id);
+            // The farthest homes may have been curtailed to nothing.
+            let devices =
+                case.network().devices().iter().zip(simulation.shed_mw()).filter(|(own, _)| own.1.id.0 < 50);
+            for ((_, device), shed_mw) in devices.filter(|_| [8, 29].contains(&second)) {
+                assert_eq!(
+                    shed_mw.is_some(),
+                    second == 29 || device.id.0 % 10 == 1,
+                    "{layout}: device {}",
+                    device.id
+                );
+            }
         }
     }
+}
+
+/// The line stays overloaded, so each client has a lower power to fetch at every poll.
+#[test]
+fn clients_that_keep_shedding_hold_up_no_changeover() {
+    let (case, folder) = (street(2).with_curves(), tempfile::tempdir().unwrap());
+    let mut options =
+        Options { links: Profile::Lan, period: Duration::from_secs(PERIOD_S.into()), ..Options::default() };
+    options.devices.set_poll(Duration::from_secs(10));
+    let (mut simulation, mut readings) =
+        (Simulation::new(&case, &options, folder.path()).unwrap(), Readings::none(&case));
+    for second in 0..2 * PERIOD_S {
+        readings.buses[1] = Some(Measurement::balanced(1.0 + 1e-5 * f64::from(second), 0.102, -0.102));
+        simulation.measure(&readings);
+        simulation.advance(Duration::from_secs(1)).unwrap();
+    }
+    assert!(simulation.shed_mw().iter().all(Option::is_some));
+    assert_eq!(simulation.finish().unwrap().applied(), 2);
 }
