@@ -1,7 +1,7 @@
 # Four traces in the largest tree
 
 **Where things stand.** Two causes are mended: an exporting line kept no room for a fall of its voltage, and a standby that had never been heard made buffers in a new fleet.
-A rating that curtails a three-phase inverter on one phase is open. The iterate that diverged after a jump in the price [is mended since](price-jumps.md).
+The rating that curtails a three-phase inverter on one phase [is mended since](dear-guesses.md#seed-941106), and [so is](price-jumps.md) the iterate that diverged after a jump in the price.
 
 The seeds are those that [Quicker waves](quick-waves.md#at-full-size) left untraced, so they are now development seeds. Each is `generate --region --buses 40000 --trees 1 --start 11.5`, simulated with its `outages.toml`, standbys, and `bursty` links in the real layout. Each figure is from one run.
 

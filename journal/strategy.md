@@ -1,7 +1,7 @@
 # Letting the proof steer
 
 **Where things stand.** [One state machine](../docs/develop/strategy.md) owns the remedies of an open session. Findings pick the width of a branch's regions and an unbalanced tree's way to a
-lower bound. The rest still goes by the clock. No guess can keep a session from a solution that it has. A range that moves a voltage by over about 0.2 pu still fails it.
+lower bound. [They also](dear-guesses.md) take back a dear guess, and narrow the regions. The rest still goes by the clock. No guess can keep a session from a solution that it has. A range that moves a voltage by over about 0.2 pu still fails it.
 
 Each figure is one simulated run of `hard_sessions`, with `bursty` links in the real layout, unless it says otherwise. Times are until the decision. Seeds below 1000 were used in development.
 The options were switched in scratch builds that are not in the repository.
