@@ -1,9 +1,9 @@
 //! No guess and no dark site fails a session that has a solution, or makes it wait for the last resorts.
 
-use crate::passed;
+use crate::{passed, script, with_script};
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_family::{Member, Quirk};
-use feederwide_grid::generate::Recipe;
+use feederwide_grid::generate::{Recipe, generate_region, region_depth};
 use feederwide_model::Policy;
 use feederwide_sim::{Hardship, Options, Verdict};
 use rayon::prelude::*;
@@ -68,4 +68,19 @@ fn a_limit_that_goes_on_failing_under_best_effort_narrows_the_regions() {
     };
     let session = passed(&case, &options).summary.sessions.remove(0);
     assert!(session.outcome == Verdict::Applied && session.decided_s < Some(9.0), "{session:?}");
+}
+
+/// Two unseen inverters are taken back to their caps in turn, so the windows of eleven lines in a row must retreat again and again.
+/// `verify` rejects a commit that has given them up.
+#[test]
+fn windows_in_a_row_keep_what_the_devices_can_reach() {
+    let recipe = Recipe { buses: 400, sessions: 1, start_hour: 12.0, seed: 9092, ..Recipe::default() };
+    let case = generate_region(&Recipe { depth: region_depth(400, 1), ..recipe }, 1).unwrap();
+    let lost = script("who = { share = 0.3 }; session = 1", "'unreachable'");
+    let faults = with_script(&format!("lead_in_s = 60\nfrom_boot = true\n{lost}"));
+    let (links, layout) = (Profile::Bursty, LinkLayout::Real);
+    let options = Options { links, layout, machines: Some(6), witnesses: true, seed: 9092, ..faults };
+    let exposed = passed(&case, &options).record.exposed;
+    let mark = exposed.iter().map(|row| row.violation).find(|mark| mark.bus.0 == 336).unwrap();
+    assert!(mark.excess() < 0.25, "{mark}");
 }
