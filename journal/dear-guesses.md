@@ -4,7 +4,7 @@
 Findings now also narrow the regions. **The timetable is not deleted:** most of its rows gain nothing on new seeds, but each of those has a kept case that fails without it.
 
 All runs are simulated once, in the real layout with `bursty` links. The options were switched in scratch builds that are not in the repository.
-Seeds 941106, 8300 to 8329, 8400 to 8414 and 9092 are now development seeds.
+Seeds 941106, 8300 to 8329, 8400 to 8414, 9008, 9028, 9031, 9056, 9061, 9073, 9080 and 9092 are now development seeds.
 
 ## Seed 941106
 It is `generate --region --buses 40000 --trees 1 --start 11.5 --sessions 2`, with `area-devices.toml` and standbys.
@@ -37,13 +37,20 @@ Alone, that changed 5 of 54 small cases, and lost none. Doing so for voltages to
 The line to bus 15862 of region 941101 was exposed by 36%. On its cut-out feeder an older build showed that, and the build before this entry did not, on three draws of the links. Their traces showed that it was luck.
 A window retreated by 4, 16 and 48% of its rating whenever its toll was too dear for 0.7 s, and was then dropped. A block's step can last 1 s, so each retreat rested on one step, and windows in a row spent each other's retreats.
 
-| a window that is too dear | seed 9092, 400 buses: the mark on bus 336 |
-| --- | --- |
-| retreats by fixed shares | 47%. `verify` happens to pass |
-| retreats to the flow that it has reached, once that has stopped improving, and is dropped the fourth time | 54.5%, and `verify` rejects it |
-| **the same, but it is never dropped, and a toll that is only falling does not count** | MARK |
+It now retreats to the flow that it has reached, once that has stopped improving. On sixteen new regions of 400 buses with large marks, `verify` rejected one commit with that, and with the old rule at least three.
+The one was seed 9092. Its eleven windows each kept a toll after retreating. Those add up, so burning reactive power paid, which shut the windows again. **A retreat now clears its toll.**
 
-We had landed the second row on 79 cases of which it changed none, and found seed 9092 among 206 new ones.
+| a window that is too dear | 9092: the sum of the marks on ratings; decided, s | 9056 | 9061 |
+| --- | --- | --- | --- |
+| retreats by fixed shares | 11.2; 27.6, 5.8 | 1.6; 17.9, 2.1 | 14.9; 9.9, 6.6 |
+| the same, and clears its toll | 3.7; 8.0, 5.2 | 2.0; 14.3, 15.9 | 17.6; 11.7, 6.1 |
+| retreats to the flow that it has reached | 9.2; 10.2, 5.1 | 2.0; 15.3, 13.5 | 14.3; 10.6, 5.3, rejected |
+| **the same, and clears its toll** | 3.3; 6.8, 3.0 | 2.0; 14.8, 15.5 | 14.2; 9.6, 5.1, rejected |
+| "Never drop a window, and let its toll begin anew after a retreat" | 3.3; 6.8, 3.0 | 2.2; 14.8, 25.9, rejected | 14.2; 9.6, 5.1, rejected |
+
+`verify` was not run on the first two rows. **No row is best on all three,** and 9061 is a known issue, with a line 14% over. Windows in a row should probably share one toll, or judge waste by their bus's whole price.
+The table is of a later build than the sixteen. With the third row, 9056 had taken 4.1 and 2.1 s, and 9061 5.3 and 2.1 s with no breach. "Keep an unbalanced iterate from diverging after a jump in the price" lies between the two, and makes a block skip less of the solver's time. It was not tried alone.
+
 Letting any other limit keep 0.8 of the room that it has reached changed 3 of the 79 for ratings, and 11 with voltages, whose marks then grew by 1 pu in all. Capping a step's share of the patience changed 10, to no effect. Neither is built.
 
 ## Devices that answer and are left out

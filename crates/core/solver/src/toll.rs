@@ -274,10 +274,10 @@ impl TollState {
         let bounds = task.forecast.flow_bounds().filter(|bound| !bound.is_target);
         let is_short =
             bounds.fold(false, |any, bound| any | self.review_room(task, scales, bound, flow_mw, elapsed_s));
-        let retreated_mw = self.window.retreat_mw();
+        let retreats = self.window.retreats();
         let is_short = is_short | self.review_window(task, scales, toll, flow_mw, elapsed_s);
         // The tolls of windows in a row add up. While they slowly fell, burning reactive power would pay, which shuts the windows again.
-        if self.window.retreat_mw() > retreated_mw && task.forecast.flow_limit.is_none() {
+        if self.window.retreats() > retreats && task.forecast.flow_limit.is_none() {
             self.estimate = 0.0;
             return true;
         }

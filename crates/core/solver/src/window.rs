@@ -11,7 +11,7 @@ use feederwide_model::{Leg, Limit, Power, Window};
 /// A window has given way once its toll is this share of its price.
 const GIVEN_WAY: f64 = 0.9;
 
-/// It retreats beyond that flow by this share of its rating. Each time that it was kept, and only too dear, it takes the next.
+/// It retreats beyond that flow by this share of its rating, each time that it gives way. After the last it is dropped.
 const RETREATS: [f64; 3] = [0.02, 0.08, 0.32];
 
 /// What a bus keeps of its window in one session.
@@ -21,21 +21,22 @@ pub struct WindowState {
     least_mw: Option<f64>,
     /// ...and for how long that has not fallen.
     stuck_s: f64,
-    /// Its place in the [`RETREATS`].
+    /// How often that has outlasted its patience...
     retreats: usize,
+    /// ...and how far it has gone back in all.
     retreat_mw: f64,
 }
 
 impl WindowState {
-    /// How far it has gone back.
-    pub fn retreat_mw(&self) -> f64 {
-        self.retreat_mw
+    /// How often it has given way.
+    pub fn retreats(&self) -> usize {
+        self.retreats
     }
 
     /// What is left of this `window`.
-    pub fn left_of(&self, mut window: Window) -> Window {
+    pub fn left_of(&self, mut window: Window) -> Option<Window> {
         window.bound.most_mw += self.retreat_mw - std::mem::replace(&mut window.retreat_mw, self.retreat_mw);
-        window
+        (self.retreats <= RETREATS.len()).then_some(window)
     }
 
     /// After a step that has found this `toll` at this flow. Returns whether it needs another.
@@ -45,12 +46,11 @@ impl WindowState {
             bound.kind.sign() * toll > GIVEN_WAY * price_of_room(task.approach) * scales.prices.typical;
         let is_wasteful =
             bound.kind == Limit::Export && wastefulness(task, scales, Power { p: toll, q: 0.0 }) > 1.0;
-        let lacking_mw = bound.kind.sign() * flow_mw - aim_mw(task, scales, window);
-        // The toll on a flow that is well within its window is on its way down.
-        if !(is_dear || is_wasteful) || lacking_mw < -bound.tolerance_mw {
+        if !is_dear && !is_wasteful {
             (self.least_mw, self.stuck_s) = (None, 0.0);
-            return is_dear || is_wasteful;
+            return false;
         }
+        let lacking_mw = (bound.kind.sign() * flow_mw - aim_mw(task, scales, window)).max(0.0);
         // One step can outlast the patience, and the devices beyond may not have answered the toll yet.
         if self.least_mw.is_some_and(|least_mw| lacking_mw > least_mw - bound.tolerance_mw) {
             self.stuck_s += elapsed_s;
@@ -58,13 +58,10 @@ impl WindowState {
         let least_mw =
             *self.least_mw.insert(self.least_mw.map_or(lacking_mw, |least_mw| least_mw.min(lacking_mw)));
         if self.stuck_s > PATIENCE_S {
-            let further_mw = RETREATS[self.retreats] * window.rating_pu * window.mw_per_pu;
-            let retreats = (self.retreats + usize::from(least_mw < further_mw)).min(RETREATS.len() - 1);
-            *self = Self {
-                retreats,
-                retreat_mw: self.retreat_mw + least_mw.max(0.0) + further_mw,
-                ..Self::default()
-            };
+            let further_mw =
+                RETREATS.get(self.retreats).unwrap_or(&0.0) * window.rating_pu * window.mw_per_pu;
+            let retreat_mw = self.retreat_mw + least_mw + further_mw;
+            *self = Self { retreats: self.retreats + 1, retreat_mw, ..Self::default() };
         }
         true
     }
