@@ -64,6 +64,7 @@ The mark that stayed was the proof's slack on the short side of a lopsided tube.
 | 7321, 11:45 | 6.2, 3.3, 3.6 | 99.7% | 3, 0, 0 | 89, 94, 96% |
 
 In the last run 99.3, 99.1 and 98.8% of the clients had a session's limits within 300 s of its forecast. The others had polled just before the commit. In the first two sessions all had them by 360 s, and the run ends before that in the third.
+**With standbys and the region's outages** (7322, 12:30), sessions were decided after 14.4, 15.5 and 20.4 s, and the third was applied late somewhere. They served 99.95% of the reachable devices. That run was not verified, nor compared with one without connections.
 With every link slow, one tree of 1,200 buses took 15, 36 and 37 s, with up to four steps of narrowing.
 
 In all three first sessions a marked line was really overloaded, by up to 1.3% for three minutes. The one that was looked at carries dispatched solar. Its voltage was probably lower than planned, while the homes nearby kept their floors.
