@@ -13,7 +13,7 @@ impl Iteration {
         if !is_idle || self.strategy.approach(site).room_plan == RoomPlan::Anew {
             return;
         }
-        if self.strategy.begin_rehearsal() && !self.solver.spread().is_none() {
+        if self.strategy.begin_rehearsal() {
             self.solver.reclaim_room();
             self.needs_step = true;
         }

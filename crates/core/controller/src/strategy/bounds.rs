@@ -2,7 +2,8 @@
 //!
 //! No bus can tell which of them its tree needs. So the centre asks for the next while the cost is not proved, round and round.
 //! Most trees that need one need it for hours, so a session begins with the one that has proved the last. A slow tree has time for
-//! only a few, so after a session without any bound its centre goes on from where it was. A deep one tries one way in a session.
+//! only a few, so after a session without any bound its centre goes on from where it was.
+//! A deep one tries one way in a session, and keeps it until that fails.
 
 use super::REMEMBERED_SESSIONS;
 use super::ladder::Ladder;
@@ -40,6 +41,12 @@ impl Bounds {
         } else {
             Self::default()
         };
+    }
+
+    /// The same for a tree that would lose a session by going back to the first way.
+    pub fn go_on(&mut self) {
+        self.sessions = 0;
+        self.begin_session(true);
     }
 
     /// Passes on to the next way.

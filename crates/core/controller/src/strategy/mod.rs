@@ -117,10 +117,11 @@ impl Strategy {
         self.may_be_slow = (std::mem::take(&mut self.is_slow) && was_committed) || is_searching;
         self.time.begin_session(now);
         let lacked_bound = self.obstacle.take() == Some(Obstacle::NoLowerBound);
-        if lacked_bound && self.time.is_deep && self.takes_advice {
-            self.bounds.pass_over();
+        if self.is_one_way() {
+            self.bounds.go_on();
+        } else {
+            self.bounds.begin_session(was_committed || lacked_bound);
         }
-        self.bounds.begin_session(was_committed || lacked_bound);
         self.widening.begin_session(was_committed);
         (self.tried, self.attempt, self.changes) = Default::default();
     }
@@ -200,7 +201,12 @@ impl Strategy {
     }
 
     /// Its session is over, and what it has tried there does not bind the next. Returns whether that is news.
+    ///
+    /// If it has ended for want of a proof of its cost, the centre now has time to tell all of the next way to a bound.
     pub fn begin_rehearsal(&mut self) -> bool {
+        if matches!(self.obstacle.take(), Some(Obstacle::NoLowerBound | Obstacle::CostGap)) && self.takes_advice {
+            self.bounds.pass_over();
+        }
         !std::mem::replace(&mut self.tried, Tried { is_rehearsing: true, ..Tried::default() }).is_rehearsing
     }
 
