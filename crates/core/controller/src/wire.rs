@@ -198,24 +198,30 @@ const RANGE_BASIS: u8 = 0xff;
 /// The flags of a [`RangeBasis`], since version 7. Without the second, its credit is what it would be in version 6.
 const HAS_RANGES: u8 = 1;
 const HAS_CREDIT: u8 = 2;
+const HAS_FORFEITED: u8 = 4;
 
-fn untold_credit(known: Known) -> f32 {
-    if known == Known::Unmoved { 0.0 } else { f32::INFINITY }
+fn untold_credit(known: Known) -> (f32, f32) {
+    if known == Known::Unmoved { (0.0, 0.0) } else { (f32::INFINITY, f32::INFINITY) }
 }
 
 impl Layout<Lanes> for RangeBasis {
     fn put(&self, out: &mut Writer) {
-        if *self != Self::default() {
-            out.bytes.push(RANGE_BASIS);
-            out.put(&(self.known, self.made));
-            if out.version >= INPUTS_SINCE {
-                let credit = Some(self.credit).filter(|&credit| credit != untold_credit(self.known));
-                out.put(
-                    &((HAS_RANGES * u8::from(self.has_ranges)) | (HAS_CREDIT * u8::from(credit.is_some()))),
-                );
-                credit.iter().for_each(|credit| out.put(credit));
-            }
+        if *self == Self::default() {
+            return;
         }
+        out.bytes.push(RANGE_BASIS);
+        let forfeited = Some(self.forfeited).filter(|&credit| credit > 0.0);
+        if out.version < INPUTS_SINCE {
+            return out.put(&(forfeited.map_or(self.known, |_| Known::Unsure), self.made));
+        }
+        let credit = Some((self.credit, self.credit_per_pu)).filter(|&own| own != untold_credit(self.known));
+        let flags = (HAS_RANGES * u8::from(self.has_ranges))
+            | (HAS_CREDIT * u8::from(credit.is_some()))
+            | (HAS_FORFEITED * u8::from(forfeited.is_some()));
+        out.put(&(self.known, self.made));
+        out.put(&flags);
+        credit.iter().for_each(|credit| out.put(credit));
+        forfeited.iter().for_each(|credit| out.put(credit));
     }
 
     fn take(input: &mut Reader) -> Option<Self> {
@@ -223,9 +229,13 @@ impl Layout<Lanes> for RangeBasis {
         input.rest = rest;
         let (known, made) = input.take()?;
         let flags: u8 = if input.version < INPUTS_SINCE { HAS_RANGES } else { input.take()? };
-        let credit = if flags & HAS_CREDIT == 0 { untold_credit(known) } else { input.take()? };
-        let is_sound = flags <= HAS_RANGES | HAS_CREDIT && credit >= 0.0;
-        is_sound.then_some(Self { known, made, has_ranges: flags & HAS_RANGES != 0, credit })
+        let (credit, credit_per_pu) =
+            if flags & HAS_CREDIT == 0 { untold_credit(known) } else { input.take()? };
+        let forfeited = if flags & HAS_FORFEITED == 0 { 0.0 } else { input.take()? };
+        let is_sound = flags <= HAS_RANGES | HAS_CREDIT | HAS_FORFEITED
+            && [credit, credit_per_pu, forfeited].iter().all(|&number| number >= 0.0);
+        let has_ranges = flags & HAS_RANGES != 0;
+        is_sound.then_some(Self { known, made, has_ranges, credit, forfeited, credit_per_pu })
     }
 }
 

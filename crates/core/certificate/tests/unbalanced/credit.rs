@@ -14,7 +14,7 @@ impl FrozenTree {
     fn credit_beyond(&self, bus: usize, towards: Option<Port>) -> f64 {
         let links = self.case.network().links(bus).iter().enumerate();
         let of_side =
-            |(next, port)| self.outlook(next, Some(port)).credit + self.credit_beyond(next, Some(port));
+            |(next, port)| self.outlook(next, Some(port)).credit.whole + self.credit_beyond(next, Some(port));
         links.filter(|(port, _)| Some(*port) != towards).map(|(_, &link)| of_side(link)).sum()
     }
 

@@ -204,7 +204,9 @@ impl Strategy {
     ///
     /// If it has ended for want of a proof of its cost, the centre now has time to tell all of the next way to a bound.
     pub fn begin_rehearsal(&mut self) -> bool {
-        if matches!(self.obstacle.take(), Some(Obstacle::NoLowerBound | Obstacle::CostGap)) && self.takes_advice {
+        if matches!(self.obstacle.take(), Some(Obstacle::NoLowerBound | Obstacle::CostGap))
+            && self.takes_advice
+        {
             self.bounds.pass_over();
         }
         !std::mem::replace(&mut self.tried, Tried { is_rehearsing: true, ..Tried::default() }).is_rehearsing

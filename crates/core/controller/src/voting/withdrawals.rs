@@ -5,7 +5,11 @@
 //!
 //! News of a withdrawal must go to the source and out to every bus, and their votes must come back. A tree that has
 //! [no time for that](crate::strategy::Strategy::waits_for_answers) commits without the credit instead. So each vote also says how much that is.
+//!
+//! A large tree has some withdrawal or restart in most sessions, and its credit lies in a few streets. So it loses only that of the
+//! votes which the news has not reached, and of those only [the part](RangeBasis::within_subtree) that the withdrawal can bear on.
 
+use feederwide_certificate::unbalanced::Credit;
 use feederwide_solver::Withdrawals;
 
 /// What some buses know to be withdrawn in the whole tree.
@@ -15,7 +19,7 @@ pub(crate) enum Known {
     #[default]
     Unmoved,
     These(Withdrawals),
-    /// They differ, or a neighbour has restarted and may have withdrawn more.
+    /// A neighbour has restarted and may have withdrawn more, or news is awaited.
     Unsure,
 }
 
@@ -27,37 +31,70 @@ pub(crate) struct RangeBasis {
     pub made: Withdrawals,
     /// Whether any of their own devices may have a range.
     pub has_ranges: bool,
-    /// What their lower bound owes to the ranges that they know of. It is infinite if more than the bound rests on those.
+    /// What their lower bound owes to the ranges that they know of, and could lose by a withdrawal. It is infinite if more than the
+    /// bound rests on those.
     pub credit: f32,
+    /// The same for those of them that know of other withdrawals. If there are any such, it is above 0.
+    pub forfeited: f32,
+    /// As [`Credit::per_pu`], for both. It is infinite if a restart may have hidden a withdrawal among them.
+    pub credit_per_pu: f32,
 }
 
 impl RangeBasis {
-    /// Of two sets of buses together.
-    pub fn join(self, other: Self) -> Self {
-        let known = match (self.known, other.known) {
-            (Known::Unsure, _) | (_, Known::Unsure) => Known::Unsure,
-            (Known::Unmoved, any) | (any, Known::Unmoved) => any,
-            (own, theirs) => {
-                if own == theirs {
-                    own
-                } else {
-                    Known::Unsure
-                }
+    /// Of these buses, and some `further` out. News comes from the source, so where they differ it is those that are behind the times.
+    pub fn join(self, further: Self) -> Self {
+        let (known, credit, forfeited) = match (self.known, further.known) {
+            (Known::Unsure, _) | (_, Known::Unsure) => (Known::Unsure, further.credit, further.forfeited),
+            (Known::These(own), Known::These(theirs)) if own != theirs => {
+                (self.known, 0.0, (further.credit + further.forfeited).next_up())
             }
+            (Known::Unmoved, any) | (any, _) => (any, further.credit, further.forfeited),
         };
-        let has_ranges = self.has_ranges || other.has_ranges;
-        Self { known, made: self.made + other.made, has_ranges, ..self }.credited(other.credit.into())
+        Self {
+            known,
+            made: self.made + further.made,
+            has_ranges: self.has_ranges || further.has_ranges,
+            credit: sum(self.credit, credit.into()),
+            forfeited: sum(self.forfeited, forfeited.into()),
+            credit_per_pu: sum(self.credit_per_pu, further.credit_per_pu.into()),
+        }
     }
 
-    /// With so much `more` credit. The sum is rounded up.
-    pub fn credited(self, more: f64) -> Self {
-        let credit =
-            if more == 0.0 { self.credit } else { ((f64::from(self.credit) + more) as f32).next_up() };
-        Self { credit, ..self }
+    /// With so much `more` credit.
+    pub fn credited(self, more: Credit) -> Self {
+        let credit_per_pu = sum(self.credit_per_pu, more.per_pu);
+        Self { credit: sum(self.credit, more.whole), credit_per_pu, ..self }
     }
 
-    /// For a whole tree: whether no vote counts on a range that is gone.
-    pub fn is_current(self) -> bool {
-        [Known::Unmoved, Known::These(self.made)].contains(&self.known)
+    /// For a subtree, whose limits owe this `share` of their sizes to the ranges outside it. If it has withdrawn nothing, it can lose only that.
+    pub fn within_subtree(self, share: f64) -> Self {
+        if self.made != Withdrawals::default() || !share.is_finite() || !self.credit_per_pu.is_finite() {
+            return Self { credit_per_pu: f32::INFINITY, ..self };
+        }
+        let most = sum(0.0, share * f64::from(self.credit_per_pu));
+        Self { credit: self.credit.min(most), forfeited: self.forfeited.min(most.next_up()), ..self }
     }
+
+    /// The same, after the restart of the neighbour that it is for.
+    pub fn outdated(self) -> Self {
+        Self { known: Known::Unsure, credit_per_pu: f32::INFINITY, ..self }
+    }
+
+    /// What the bound must do without, unless no vote counts on a range that may be gone. Only a `whole` tree knows all that are.
+    pub fn lost_credit(self, is_whole: bool) -> Option<f32> {
+        let is_current = match self.known {
+            Known::Unmoved => true,
+            Known::These(known) => !is_whole || known == self.made,
+            Known::Unsure => false,
+        };
+        match is_current {
+            true => (self.forfeited > 0.0).then_some(self.forfeited),
+            false => Some(sum(self.forfeited, self.credit.into())),
+        }
+    }
+}
+
+/// It is rounded up.
+fn sum(before: f32, more: f64) -> f32 {
+    if more == 0.0 { before } else { ((f64::from(before) + more) as f32).next_up() }
 }
