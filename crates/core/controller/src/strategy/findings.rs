@@ -142,20 +142,28 @@ mod tests {
     use feederwide_model::{BusId, Site};
 
     #[test]
-    fn a_deep_tree_that_has_found_no_bound_begins_its_next_session_with_the_next_way() {
+    fn a_deep_tree_that_has_not_proved_its_cost_tells_of_the_next_way_beforehand_and_keeps_that() {
         let (site, start) = (Site::new(BusId(1)), Instant::default());
         let situation = Situation { site: &site, has_ranges: false, names_ranges: false, time_scale: 1 };
-        let mut strategy = Strategy { takes_advice: true, ..Strategy::new(start) };
-        strategy.time.is_deep = true;
+        let mut centre = Strategy { takes_advice: true, ..Strategy::new(start) };
+        (centre.time.is_deep, centre.time.crossing) = (true, Some(Duration::from_secs(20)));
+        let mut other = centre.clone();
         let safe =
             feederwide_certificate::Certificate { cost: 1.0, bound: f64::NEG_INFINITY, gap_share: 1.0 };
-        let ways = [true, false, true, true].map(|fails| {
-            let finding = Some(if fails { Finding::NoLowerBound(safe) } else { Finding::Proved(safe) });
-            strategy.set_failing(Failing { finding, has_ranges: false }, situation, start);
-            strategy.begin_session(!fails, false, start);
-            strategy.advice(0).bound_tries
-        });
-        assert_eq!(ways, [1, 1, 2, 0]);
+        let mut way_after = |finding: Finding| {
+            let is_proved = finding.proved().is_ok();
+            centre.set_failing(Failing { finding: Some(finding), has_ranges: false }, situation, start);
+            centre.begin_rehearsal();
+            other.hear(0, centre.advice(0));
+            [&mut centre, &mut other].map(|own| {
+                own.begin_session(is_proved, false, start);
+                own.advice(0).bound_tries
+            })
+        };
+        assert_eq!(way_after(Finding::Gap(safe)), [1; 2]);
+        assert_eq!([(); 10].map(|()| way_after(Finding::Proved(safe))), [[1; 2]; 10]);
+        assert_eq!(way_after(Finding::Unsettled(Obstacle::Residual)), [1; 2]);
+        assert_eq!([(); 2].map(|()| way_after(Finding::NoLowerBound(safe))), [[2; 2], [0; 2]]);
     }
 
     #[test]
