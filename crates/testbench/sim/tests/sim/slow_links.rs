@@ -1,5 +1,6 @@
 //! Unbalanced trees whose every link is slow, so that a vote cannot wait for an answer.
 
+use crate::obedience::case_of;
 use crate::{at_bus, checked, script, verdicts, with_script};
 use feederwide_channel::Profile;
 use feederwide_grid::Case;
@@ -42,4 +43,59 @@ fn a_deep_tree_commits_although_a_range_is_withdrawn_far_from_its_source() {
     let restart =
         at_bus(case.sites()[*bus].bus, "session = 2; after_s = 0.5; for_s = 1", "'kill', disk = 'empty'");
     second_session(&case, &(script(&lost, "'unreachable'") + &restart));
+}
+
+/// A chain of this `length`. A charger on the `rated` bus keeps room, at a fifth of the cost, for a large inverter on the `silent` one.
+/// A small inverter is silent too. Its bus is `restarted` early in the second session, which withdraws the ranges of all devices there.
+fn commit_beside_dear_room(length: u64, [rated, silent, restarted]: [u64; 3]) {
+    let line = |bus| {
+        format!("\n{bus},{},1,0.00001,0.00001,{},0.9,1.1,", bus - 1, if bus == rated { "0.2" } else { "" })
+    };
+    let rows = |session| {
+        let all = [
+            (rated, ",1,20,1,,"),
+            (silent, "0,,50,,0,50"),
+            (rated, "1,,-290,,-290,0"),
+            (restarted, "2,,5,,0,5"),
+        ];
+        all.map(|(bus, row)| format!("\n{session},{bus},{row}")).concat()
+    };
+    let case = case_of([
+        &format!(
+            "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,123,,,,1,1,0 -120 120{}",
+            String::from_iter((1..=length).map(line))
+        ),
+        &format!(
+            "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
+             0,{silent},1,solar,60,0,0,10,0\n1,{rated},1,flex,300,0,200,100,0\n2,{restarted},1,solar,6,0,0,10,0"
+        ),
+        "session,energy_price,loss_price\n1,80,50\n2,80,50",
+        &format!("session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw{}{}", rows(1), rows(2)),
+    ]);
+    let lost = |device, bus| {
+        let until = if bus == restarted { "; for_s = 122" } else { "" };
+        script(&format!("who = {{ devices = [{device}] }}; session = 1{until}"), "'unreachable'")
+    };
+    let restart = at_bus(restarted, "session = 2; after_s = 3; for_s = 1", "'kill', disk = 'empty'");
+    let faults = with_script(&(lost(0, silent) + &lost(2, restarted) + &restart));
+    let sessions =
+        checked(&case, &Options { links: Profile::Bursty, period: Duration::from_secs(120), ..faults });
+    assert_eq!(verdicts(&sessions)[1], Applied, "{sessions:?}");
+}
+
+/// The first votes to be credited with that room reach the centre long before the rating has heard that it is needless.
+#[test]
+fn the_centre_forfeits_the_credit_for_a_range_that_is_withdrawn() {
+    commit_beside_dear_room(120, [1, 120, 120]);
+}
+
+/// News of that would need 700 hops to come round.
+#[test]
+fn a_street_keeps_its_credit_if_a_range_is_withdrawn_outside_it() {
+    commit_beside_dear_room(300, [299, 300, 250]);
+}
+
+#[test]
+fn so_does_a_vote_that_knows_of_the_withdrawal_while_the_farthest_do_not() {
+    commit_beside_dear_room(400, [1, 2, 100]);
 }
