@@ -200,8 +200,8 @@ const HAS_RANGES: u8 = 1;
 const HAS_CREDIT: u8 = 2;
 const HAS_FORFEITED: u8 = 4;
 
-fn untold_credit(known: Known) -> (f32, f32) {
-    if known == Known::Unmoved { (0.0, 0.0) } else { (f32::INFINITY, f32::INFINITY) }
+fn untold_credit(known: Known) -> f32 {
+    if known == Known::Unmoved { 0.0 } else { f32::INFINITY }
 }
 
 impl Layout<Lanes> for RangeBasis {
@@ -214,7 +214,7 @@ impl Layout<Lanes> for RangeBasis {
         if out.version < INPUTS_SINCE {
             return out.put(&(forfeited.map_or(self.known, |_| Known::Unsure), self.made));
         }
-        let credit = Some((self.credit, self.credit_per_pu)).filter(|&own| own != untold_credit(self.known));
+        let credit = Some(self.credit).filter(|&own| own != untold_credit(self.known));
         let flags = (HAS_RANGES * u8::from(self.has_ranges))
             | (HAS_CREDIT * u8::from(credit.is_some()))
             | (HAS_FORFEITED * u8::from(forfeited.is_some()));
@@ -229,13 +229,11 @@ impl Layout<Lanes> for RangeBasis {
         input.rest = rest;
         let (known, made) = input.take()?;
         let flags: u8 = if input.version < INPUTS_SINCE { HAS_RANGES } else { input.take()? };
-        let (credit, credit_per_pu) =
-            if flags & HAS_CREDIT == 0 { untold_credit(known) } else { input.take()? };
+        let credit = if flags & HAS_CREDIT == 0 { untold_credit(known) } else { input.take()? };
         let forfeited = if flags & HAS_FORFEITED == 0 { 0.0 } else { input.take()? };
-        let is_sound = flags <= HAS_RANGES | HAS_CREDIT | HAS_FORFEITED
-            && [credit, credit_per_pu, forfeited].iter().all(|&number| number >= 0.0);
+        let is_sound = flags <= HAS_RANGES | HAS_CREDIT | HAS_FORFEITED && credit >= 0.0 && forfeited >= 0.0;
         let has_ranges = flags & HAS_RANGES != 0;
-        is_sound.then_some(Self { known, made, has_ranges, credit, forfeited, credit_per_pu })
+        is_sound.then_some(Self { known, made, has_ranges, credit, forfeited })
     }
 }
 

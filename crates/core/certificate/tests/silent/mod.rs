@@ -49,20 +49,10 @@ impl Silent {
     /// What the buses estimate, once their news has crossed the tree.
     pub fn spreads(
         &self,
-        session: (&Case, Session),
-        solved: (&[Site], &[Power]),
-        point: impl Fn(usize) -> OperatingPoint,
-    ) -> Vec<Spread> {
-        self.sums(session, solved, point).iter().map(|spreads| *spreads.own()).collect()
-    }
-
-    /// With all that they keep for that.
-    pub fn sums(
-        &self,
         (case, session): (&Case, Session),
         (sites, setpoints): (&[Site], &[Power]),
         point: impl Fn(usize) -> OperatingPoint,
-    ) -> Vec<Spreads> {
+    ) -> Vec<Spread> {
         let network = case.network();
         let (ranges, mut all) = (self.by_bus(network), Vec::from_iter(sites.iter().map(Spreads::new)));
         for bus in (0..sites.len()).rev().chain(0..sites.len()) {
@@ -73,7 +63,7 @@ impl Silent {
                 all[neighbour].hear(far_port, &message);
             }
         }
-        all
+        all.iter().map(|spreads| *spreads.own()).collect()
     }
 
     /// The `setpoints`, with each of these devices at the shares of its range that `shares` picks.

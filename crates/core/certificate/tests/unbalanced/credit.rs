@@ -4,8 +4,7 @@ use crate::feasible_trees;
 use crate::frozen_tree::{FrozenTree, SESSION};
 use crate::silent::Silent;
 use feederwide_certificate::unbalanced::judge;
-use feederwide_model::{FlowLimit, Leg, Limit, Port};
-use feederwide_solver::OperatingPoint;
+use feederwide_model::{FlowLimit, Limit, Port};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -15,48 +14,8 @@ impl FrozenTree {
     fn credit_beyond(&self, bus: usize, towards: Option<Port>) -> f64 {
         let links = self.case.network().links(bus).iter().enumerate();
         let of_side =
-            |(next, port)| self.outlook(next, Some(port)).credit.whole + self.credit_beyond(next, Some(port));
+            |(next, port)| self.outlook(next, Some(port)).credit + self.credit_beyond(next, Some(port));
         links.filter(|(port, _)| Some(*port) != towards).map(|(_, &link)| of_side(link)).sum()
-    }
-
-    fn subtree(&self, bus: usize) -> Vec<usize> {
-        let children = &self.case.network().links(bus)[self.sites[bus].child_ports()];
-        children.iter().flat_map(|&(child, _)| self.subtree(child)).chain([bus]).collect()
-    }
-
-    fn operating_point(&self, bus: usize) -> OperatingPoint {
-        let (own, parent) = (&self.estimates[bus], self.sites[bus].parent_port());
-        let branch = self.sites[bus].wiring.as_ref().and_then(|wiring| wiring.branch.as_ref());
-        let is_line = branch.is_some_and(|branch| branch.ratio.is_square());
-        let current = parent.filter(|_| is_line).map(|port| {
-            let (parent, their_port) = self.case.network().links(bus)[port];
-            self.estimates[parent].outflows[their_port - self.sites[parent].child_ports().start].clone()
-        });
-        let current = current.unwrap_or(own.voltage.scale(0.0));
-        OperatingPoint { voltage: own.voltage.clone(), parent_voltage: own.parent_voltage.clone(), current }
-    }
-
-    /// The most that a swing below `bus` owes to the `silent` devices outside, over what that bus allows for.
-    fn share_owed_to_outside(&self, silent: &Silent, bus: usize) -> f64 {
-        let (subtree, devices) = (self.subtree(bus), self.case.network().devices());
-        let inside = silent.0.iter().copied().filter(|&(index, _)| subtree.contains(&devices[index].0));
-        let [with, without] = [silent, &Silent(inside.collect())].map(|ranges| {
-            ranges
-                .sums((&self.case, SESSION), (&self.sites, &self.setpoints), |bus| self.operating_point(bus))
-        });
-        let (mut most, allowed) = (0.0, with[bus].share_from_outside() + 1e-6);
-        for &own in &subtree {
-            for (from, current) in self.operating_point(own).current.iter().enumerate() {
-                for kind in Limit::ALL {
-                    let leg = Leg { from, ..Leg::BALANCED };
-                    let [with, without] =
-                        [&with, &without].map(|all| f64::from(all[own].own().of(&leg, kind).linear));
-                    let size = if kind == Limit::Current { current.norm() + with + 1e-9 } else { 1.0 };
-                    most = f64::max(most, (with - without) / size / allowed);
-                }
-            }
-        }
-        most
     }
 
     /// Silences some devices, and checks what is left of the bound without its credit.
@@ -97,15 +56,4 @@ fn so_is_one_that_had_room_at_a_bound_on_a_flow() {
     });
     let with_credit = credits.filter(|is_large| *is_large).count();
     assert!(with_credit >= 8, "{with_credit}");
-}
-
-#[test]
-fn no_limit_owes_more_to_the_ranges_outside_a_subtree_than_its_first_bus_allows_for() {
-    let shares = feasible_trees().map(|(tree, mut sampler)| {
-        let dice = &mut ChaCha8Rng::seed_from_u64(sampler.index(0..1 << 30) as u64);
-        let silent = Silent::random(dice, tree.case.network(), &tree.setpoints, 0.4, 1.0);
-        (1..tree.sites.len()).map(|bus| tree.share_owed_to_outside(&silent, bus)).fold(0.0, f64::max)
-    });
-    let most = shares.reduce(|| 0.0, f64::max);
-    assert!((0.3..=1.0).contains(&most), "{most}");
 }

@@ -5,11 +5,8 @@
 //!
 //! News of a withdrawal must go to the source and out to every bus, and their votes must come back. A tree that has
 //! [no time for that](crate::strategy::Strategy::waits_for_answers) commits without the credit instead. So each vote also says how much that is.
-//!
-//! A large tree has some withdrawal or restart in most sessions, and its credit lies in a few streets. So it loses only that of the
-//! votes which the news has not reached, and of those only [the part](RangeBasis::within_subtree) that the withdrawal can bear on.
+//! Only the votes that the news has not reached lose theirs, unless a restart leaves it unknown what has been withdrawn.
 
-use feederwide_certificate::unbalanced::Credit;
 use feederwide_solver::Withdrawals;
 
 /// What some buses know to be withdrawn in the whole tree.
@@ -31,13 +28,11 @@ pub(crate) struct RangeBasis {
     pub made: Withdrawals,
     /// Whether any of their own devices may have a range.
     pub has_ranges: bool,
-    /// What their lower bound owes to the ranges that they know of, and could lose by a withdrawal. It is infinite if more than the
+    /// What their lower bound owes to the ranges that they know of. It is infinite if more than the
     /// bound rests on those.
     pub credit: f32,
     /// The same for those of them that know of other withdrawals. If there are any such, it is above 0.
     pub forfeited: f32,
-    /// As [`Credit::per_pu`], for both. It is infinite if a restart may have hidden a withdrawal among them.
-    pub credit_per_pu: f32,
 }
 
 impl RangeBasis {
@@ -56,28 +51,12 @@ impl RangeBasis {
             has_ranges: self.has_ranges || further.has_ranges,
             credit: sum(self.credit, credit.into()),
             forfeited: sum(self.forfeited, forfeited.into()),
-            credit_per_pu: sum(self.credit_per_pu, further.credit_per_pu.into()),
         }
     }
 
     /// With so much `more` credit.
-    pub fn credited(self, more: Credit) -> Self {
-        let credit_per_pu = sum(self.credit_per_pu, more.per_pu);
-        Self { credit: sum(self.credit, more.whole), credit_per_pu, ..self }
-    }
-
-    /// For a subtree, whose limits owe this `share` of their sizes to the ranges outside it. If it has withdrawn nothing, it can lose only that.
-    pub fn within_subtree(self, share: f64) -> Self {
-        if self.made != Withdrawals::default() || !share.is_finite() || !self.credit_per_pu.is_finite() {
-            return Self { credit_per_pu: f32::INFINITY, ..self };
-        }
-        let most = sum(0.0, share * f64::from(self.credit_per_pu));
-        Self { credit: self.credit.min(most), forfeited: self.forfeited.min(most.next_up()), ..self }
-    }
-
-    /// The same, after the restart of the neighbour that it is for.
-    pub fn outdated(self) -> Self {
-        Self { known: Known::Unsure, credit_per_pu: f32::INFINITY, ..self }
+    pub fn credited(self, more: f64) -> Self {
+        Self { credit: sum(self.credit, more), ..self }
     }
 
     /// What the bound must do without, unless no vote counts on a range that may be gone. Only a `whole` tree knows all that are.

@@ -7,7 +7,7 @@ use feederwide_model::padded::{self, Vector};
 use feederwide_model::{Complex, FlowBound, Leg, Limit, MOST_PHASES, Window, Zonotope};
 
 /// No true swing is taken to differ from the linear one by a greater factor.
-pub(super) const GREATEST_FACTOR: f64 = 1.6;
+const GREATEST_FACTOR: f64 = 1.6;
 /// A corner says too little of a swing that is over this many times its own.
 const MOST_SCALE: f64 = 2.0;
 

@@ -2,7 +2,6 @@
 
 mod wire;
 
-use super::Credit;
 use feederwide_model::{Complex, Phasors};
 use nalgebra::{DMatrix, Matrix2};
 use std::ops::Range;
@@ -21,7 +20,7 @@ pub struct Form {
     centre: Phasors,
     matrix: DMatrix<f64>,
     /// By how much its own bus has raised it, for the room that the optimum keeps. That does not travel.
-    pub credit: Credit,
+    pub credit: f64,
 }
 
 impl Form {
@@ -29,7 +28,7 @@ impl Form {
     pub fn zero<const GROUPS: usize>(centres: [&Phasors; GROUPS]) -> (Self, [Affine; GROUPS]) {
         let all: Vec<_> = centres.into_iter().flatten().copied().collect();
         let size = 1 + 2 * all.len();
-        let form = Self { matrix: DMatrix::zeros(size, size), centre: all.into(), credit: Credit::default() };
+        let form = Self { matrix: DMatrix::zeros(size, size), centre: all.into(), credit: 0.0 };
         let mut end = 0;
         let groups = centres.map(|group| {
             end += group.len();
@@ -57,7 +56,7 @@ impl Form {
         self.matrix[0]
     }
 
-    pub fn with_credit(self, credit: Credit) -> Self {
+    pub fn with_credit(self, credit: f64) -> Self {
         Self { credit, ..self }
     }
 
@@ -131,11 +130,7 @@ impl Form {
         let matrix =
             DMatrix::from_fn(left, left, |row, column| entries[row.min(column) + size * row.max(column)]);
         let is_finite = matrix.as_slice().iter().all(|entry| entry.abs() < 1e30);
-        is_finite.then(|| Self {
-            centre: self.centre.rows(0, kept).into(),
-            matrix,
-            credit: Credit::default(),
-        })
+        is_finite.then(|| Self { centre: self.centre.rows(0, kept).into(), matrix, credit: 0.0 })
     }
 
     /// A cut's form, if its side is paid for its voltages, pays for its currents, and meets this curvature in the voltages.

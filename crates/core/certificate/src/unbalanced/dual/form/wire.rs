@@ -60,7 +60,7 @@ impl Form {
             fractions[(row.min(column), row.max(column))] * scales[owner(row)] * scales[owner(column)]
         });
         matrix[0] = constant;
-        Some(Self { centre, matrix, credit: Default::default() })
+        Some(Self { centre, matrix, credit: 0.0 })
     }
 }
 
@@ -116,7 +116,7 @@ mod tests {
             let sizes = DVector::from_fn(13, |at, _| 10_f64.powi(exponents[owner(at)]));
             let sizes = &sizes * sizes.transpose();
             let unscaled: DMatrix<f64> = half.transpose() + half + DMatrix::from_diagonal_element(13, 13, 3.0);
-            let form = Form { matrix: unscaled.component_mul(&sizes), centre: Phasors::zeros(6), credit: Default::default() };
+            let form = Form { matrix: unscaled.component_mul(&sizes), centre: Phasors::zeros(6), credit: 0.0 };
             let mut bytes = Vec::new();
             form.for_wire(&centre, 1.0).unwrap().write(&mut Writer(&mut bytes));
             prop_assert_eq!(bytes.len(), Form::MAX_BYTES);
