@@ -1,7 +1,7 @@
 # Every link slow
 
 **An unbalanced tree that is short of time no longer waits for news of its ranges to come round.** Trees of 1,000 to 3,500 buses decide a warm session in about 7 s, where they needed 18 to 24 s.
-A stand-in for the largest tree committed 40 of 40 sessions on new seeds. **The largest tree itself is not measured with this code,** and one development seed still fails.
+**The largest tree commits its warm sessions, but only 9 of 12 cold ones, so 99% is not reached.** [The later runs](#at-full-size) have that.
 [The manual](../docs/develop/strategy.md#when-no-answer-can-come) says how it works.
 
 Each figure is one run of `sim --links bursty --failover` with the case's hosts. Even seeds are at noon, and odd ones in the evening. *Before* is the commit "Give the region's latest share, and list what its runs left untraced".
@@ -60,13 +60,59 @@ Six runs of the new code were stopped by a timeout that was too short, after abo
 - **Aiming the steppers between sessions.** No stepper moved in the runs that were read, so it was dropped unmeasured. An hour's run may need it.
 - **That a successor's first steps made the dear room of seed 2.** It now holds its room from its boot, and that session fails just as before.
 
+## At full size
+
+These are trees of 40,000 buses with their `outages.toml`, two sessions a seed, on 32 idle cores and alternately with an older build. `verify` was not run.
+
+| seeds 951011, 951012, 951021, 951022, 951031 and 951032, at noon and in the evening | *before* | "List the slow session after an area's devices fall silent" |
+| --- | --- | --- |
+| cold sessions committed; decided after, s | 1 of 6; 32.3 | 5 of 6; 25.8 to 28.7 |
+| warm ones | 5 of 6; 20.2 to 23.9 | 6 of 6; 17.6 to 26.2 |
+| served by a commit, % | 99.9 to 100 | 100 |
+| the last device told, s | 40.3 to 54.6 | 35.0 to 51.0 |
+| a host's leases and copies, GB a month | 30 to 43 | 76 to 96 |
+| processor time for two seeds, s | 4,826 to 4,945 | 5,969 to 6,729 |
+
+The same build committed 90 of 98 proxy sessions, and all 48 of trees with 1,000 to 6,000 buses. Seven of those failures had a site go dark 4 to 18 s into the session, and one was a cold evening. Seeds 2 and 6 are among those runs, and the others were new.
+
+Seeds 952011, 952012, 952021, 952022, 952031 and 952032 were all at noon, 110 s apart, and had one more site go dark 1 to 9 s into the second session. They ran "Forfeit only the credit that a withdrawal can bear on", **with the part that was taken back,** and a trace.
+The centre proved all six second sessions, after 19.9 to 28.9 s. It proved four cold ones, after 22.3 to 34.4 s. Seed 952022 forfeited 0.65% and kept a gap of 1.07%, and in 952021 the votes never reached the centre.
+A timeout ended all twelve runs before their summaries. So we do not know what was applied, or anything of the build that they were compared with.
+
+## Which credit is forfeited
+
+The one failure of the first table, seed 951031, had a gap of 1.09%, of which 0.71 was forfeited credit. Any withdrawal or restart cost the whole tree's, and a large tree nearly always has one:
+
+- In a first session, a dark site's ranges shrink from whole ratings just after they are first told, as its bus learns that the session is the first.
+- An inverter that was never seen is expected at its cap once it strains a limit.
+- After a restart, the neighbours' votes are unsure until whole sums have crossed the site twice. Proxy seed 2 failed for that alone. Nothing had been withdrawn, and its credit was at the tip, far from the site.
+
+| option | result |
+| --- | --- |
+| **only the votes with an older name lose their credit** | A chain of 400 with dear room near the source commits after 25 s, and fails without it. Seed 951031 still fails, as its votes with credit are the late ones. |
+| **a new name is urgent news in every tree** | Not measured alone. |
+| a subtree without a withdrawal loses only what its supply voltage can account for | A chain of 300 commits after 12.6 s, and fails without it. With all three, proxy seed 2 commits. **Taken back:** see below. |
+| names that are echoed at each transformer | Not built. It is what the cold sessions need, since their credit and their withdrawals are probably in the same dark streets. |
+
+The third bounded the loss by 2.56 times the move of the supply voltage. Its property test removed the ranges outside a subtree, and found a swing that fell by 151 times that bound.
+We guess that this is the change from boxes to exact steps, and no true effect, but did not trace it. The 1% would rest on that bound, so it went. "Test how much a subtree's limits can owe to ranges outside it" has the design and its test.
+
+## The next way to a bound
+
+A deep tree went on to its next way only after finding no bound, so a lasting gap failed every session. It now does so after a gap too, tells of it between sessions, and does not go back after six.
+That is tested only as a unit. A gap that would have passed costs little: on three cold proxy sessions, either other way was decided after 18.6, 22.4 and 33.1 s, against 18.6, 22.4 and 31.9 with the first way in a slightly older build.
+
 ## What stands in the way
 
-1. **A withdrawal beside dear room.** Seed 2, session 4 forfeits a credit of 3%, without which its gap is 3.4%. Which limit has that credit is not traced. A successor's neighbours count a withdrawal if a box has shrunk by 2%, even by 0.0001 pu.
-2. **Marks after a restart.** Nearly all the marks above are in fourth sessions. A site that dies between its vote and the commit leaves wide marks beyond it, and the widening makes those wider: 612 against 172 on seed 6. Held room adds 20 to 50 in such a session.
-3. **The trip is no shorter.** A successor starts 5.5 to 6 s after its site goes dark, and its last bus has the forecast 7 to 9 s later. At 70 ms a hop, 4 to 5 s of that is the answers' way along the site. Shorter votes and quicker retries were not built.
-4. **Balanced trees** do not work out their credit, so they still wait for withdrawals. So does a bus that declares its own marks.
-5. **Unbalanced scenarios** for other prices and suns are not built. Nor were other shapes than a region's run.
+1. **Cold sessions of the largest tree.** One failure is 2.8% of a region's hour. The margin takes 0.4% of the gap, and the forfeited credit up to 0.7%.
+2. **A site that goes dark on the trunk.** A successor starts after 5.5 to 6 s. Its recovery replies must cross the site, and then its votes. For a site of 80 hops that dies at 4 s, that is 140 hops until the takeover, 125 to catch up, and 80 and more to the centre, of 480.
+   The proxy's sites span 20 to 95 hops, so it overstates this.
+3. **Trees of middling depth keep no margin,** and a binding rating then holds them up. `ONE_WAY` from a crossing of 3 s on, for three trees of 3,000 buses and nine sessions, took the slowest from 24.3 to 19.4 s and the median from 14.1 to 10.3.
+   Marks fell from 11 to 2, and the seconds outside the limits from 148 to 109, at about the same cost. One session was 2.4 s slower. It was one condition in `Strategy::approach`, and the suites have not been run with it.
+4. **Marks after a restart.** A site that dies between its vote and the commit leaves wide marks beyond it, and the widening makes those wider: 612 against 172 on seed 6.
+5. **Held room does not follow a guess that is taken back.** An inverter's upward range appears only then, and may get none. That is the likely cause of a line that was needlessly exposed by 10% in a cold session on real machines.
+6. **Balanced trees** do not work out their credit, so they still wait for withdrawals. So does a bus that declares its own marks.
+7. **Not run:** the area outages, a large tree's whole hour, and other shapes than a region's.
 
 ## Hops of solving
 
