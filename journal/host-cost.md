@@ -32,6 +32,8 @@ We expected much of jemalloc, since 91% of mimalloc's 7% was one load from a col
 
 The profiled build had `-Cprofile-use` and `-Ctarget-cpu=native`, and was trained on two small regions, one of them the last row's. It is of a later commit, with other changes of the solver and the sensors.
 So it gains a seventh at best, for two whole builds, and was not adopted.
+One cold session of 40,000 buses in the real layout (seed 31004) took it 171 s, where the program had taken 342 before all this. Those two ran apart, on three and four threads, and the session itself had become shorter.
+Its mean host went from 3.80 to 3.62 GB a month, and its busiest from 11.4 to 9.4.
 
 **What stands in the way** is the amount of work, and not its price. With every link slow, steps with their spreads take about two fifths, votes a fifth, and datagrams most of the rest, and a bus votes ten times as often as in a block.
 No function has over 2.3%. The balanced reference case on real processes was not timed again, and nothing here would halve it.
