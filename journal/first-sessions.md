@@ -1,6 +1,6 @@
 # First sessions of deep unbalanced trees
 
-**With every link slow, `generate --unbalanced` at 12,000 buses now commits its first session,** in 14 of 15 runs on new seeds. It had failed four of four.
+**With every link slow, `generate --unbalanced` at 12,000 buses now commits its first session,** in 22 of 23 runs on new seeds. It had failed four of four.
 That took a guess with soft limits, corrected votes, and legs that are half as stiff. **The IEEE 8500 at noon still fails its first session, and so does a cloud over the whole tree.** Both need more hops than they have.
 
 *From outside the repository:* the IEEE 8500 with the limits of `scripts/results`, and planning rows for it from its nominal loads and 80% of a clear sky. Also the [proxy](slow-links.md) for a region's largest tree.
@@ -48,14 +48,15 @@ One cold session each, on `bursty` links, with the forecast as soon as the tree 
 | --- | --- | --- | --- |
 | development seeds 942002, 942004, 942005 | 3 of 3 | 22.6 to 29.4 | 124 to 164 |
 | new seeds 952001 to 952006 and 952011 to 952016, with haste for voltages | 11 of 12 | 20.2 to 29.1 | 120 to 163 |
-| new seeds 952031 to 952033, as shipped | 3 of 3 | 22.3 to 29.7 | 145 to 157 |
+| new seeds 952031 to 952041, as shipped | 11 of 11 | 22.3 to 29.7 | 131 to 158 |
 | 952001 and 952002 without planning rows | 2 of 2 | 29.3, 34.2 | 174, 189 |
-| IEEE 8500, rows 120 s ahead: evening; noon, with haste for voltages | 1 of 1; 0 of 1 | 33.8 | 161; 223 |
+| IEEE 8500, rows 120 s ahead: evening; noon | 1 of 1; 0 of 2 | 33.8 | 161; 223 and 226 |
 
-That cannot show 95%. In the failure, seed 952015, the tip that is 300 deep is still 0.004 pu over at hop 200.
+That cannot show 95%. In the failure, seed 952015, the tip that is 300 deep is still 0.004 pu over at hop 200, or 0.0037 with walls.
 
-**A region's tree is no slower.** In the proxy, four first sessions were decided after 18.6, 19.9, 22.4 and 31.9 s before, and 18.7, 16.1, 22.4 and 18.4 s now. Three warm ones moved by 0.2 s at most.
-A fifth first session fails with both builds. Regions without rows need the same 160 hops in the evening. All three changes act only in a tree that is deep, which none is in the real layout.
+**A region's tree is about as fast, or faster.** In the proxy, four first sessions were decided after 18.6, 19.9, 22.4 and 31.9 s before, and 19.4, 16.1, 22.6 and 18.5 s now. Three warm ones moved by 0.2 s at most, before the haste was changed.
+With rows of 0.4 of the real load, the last took 31.9 s before and 33.1 s now. With 1.5 times the load it fails with both.
+A fifth first session fails with both too. Regions without rows need the same 160 hops in the evening. All three changes act only in a tree that is deep, and none was timed in the real layout, where trees are not.
 
 ## What lost
 - **Walls in a corrected vote,** from the children's conditions on voltages, as a balanced vote has. They changed none of seven sessions.
