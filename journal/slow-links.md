@@ -102,17 +102,21 @@ We guess that this is the change from boxes to exact steps, and no true effect, 
 A deep tree went on to its next way only after finding no bound, so a lasting gap failed every session. It now does so after a gap too, tells of it between sessions, and does not go back after six.
 That is tested only as a unit. A gap that would have passed costs little: on three cold proxy sessions, either other way was decided after 18.6, 22.4 and 33.1 s, against 18.6, 22.4 and 31.9 with the first way in a slightly older build.
 
+## A margin at middling depth
+
+Trees that are not deep kept no margin, and a binding rating held them up. An unbalanced one now takes `ONE_WAY` from a crossing of 3 s on, where it never has ample time.
+On three trees of 3,000 buses (seeds 305, 311 and 512, nine sessions), the slowest decision fell from 24.3 to 19.4 s, and the median from 14.1 to 10.3. One session was 2.4 s slower.
+Marks fell from 11 to 2, and the seconds outside the limits from 148 to 109. The proved gaps rose from at most 0.10% to 0.69%. No test holds this gain.
+
 ## What stands in the way
 
 1. **Cold sessions of the largest tree.** One failure is 2.8% of a region's hour. The margin takes 0.4% of the gap, and the forfeited credit up to 0.7%.
 2. **A site that goes dark on the trunk.** A successor starts after 5.5 to 6 s. Its recovery replies must cross the site, and then its votes. For a site of 80 hops that dies at 4 s, that is 140 hops until the takeover, 125 to catch up, and 80 and more to the centre, of 480.
    The proxy's sites span 20 to 95 hops, so it overstates this.
-3. **Trees of middling depth keep no margin,** and a binding rating then holds them up. `ONE_WAY` from a crossing of 3 s on, for three trees of 3,000 buses and nine sessions, took the slowest from 24.3 to 19.4 s and the median from 14.1 to 10.3.
-   Marks fell from 11 to 2, and the seconds outside the limits from 148 to 109, at about the same cost. One session was 2.4 s slower. It was one condition in `Strategy::approach`, and the suites have not been run with it.
-4. **Marks after a restart.** A site that dies between its vote and the commit leaves wide marks beyond it, and the widening makes those wider: 612 against 172 on seed 6.
-5. **Held room does not follow a guess that is taken back.** An inverter's upward range appears only then, and may get none. That is the likely cause of a line that was needlessly exposed by 10% in a cold session on real machines.
-6. **Balanced trees** do not work out their credit, so they still wait for withdrawals. So does a bus that declares its own marks.
-7. **Not run:** the area outages, a large tree's whole hour, and other shapes than a region's.
+3. **Marks after a restart.** A site that dies between its vote and the commit leaves wide marks beyond it, and the widening makes those wider: 612 against 172 on seed 6.
+4. **Held room does not follow a guess that is taken back.** An inverter's upward range appears only then, and may get none. That is the likely cause of a line that was needlessly exposed by 10% in a cold session on real machines.
+5. **Balanced trees** do not work out their credit, so they still wait for withdrawals. So does a bus that declares its own marks.
+6. **Not run:** the area outages, a large tree's whole hour, and other shapes than a region's.
 
 ## Hops of solving
 

@@ -238,6 +238,8 @@ impl Strategy {
 
     /// What the solver is to do.
     pub fn approach(&self, site: &Site) -> Approach {
+        // Without a margin, a rating on the trunk of a middling tree is missed by a little for many crossings.
+        let is_short_of_time = site.wiring.is_some() && self.time.last_ample_age() == Some(Duration::ZERO);
         Approach {
             room_price: self.room_price(),
             shortfall: if REVIEWS[self.tried.review] < LAST_RESORT {
@@ -246,7 +248,7 @@ impl Strategy {
                 Approach::MOST_SHORTFALL
             },
             room_plan: self.room_plan(site),
-            ..if self.is_one_way() { Approach::ONE_WAY } else { Approach::PATIENT }
+            ..if self.is_one_way() || is_short_of_time { Approach::ONE_WAY } else { Approach::PATIENT }
         }
     }
 
