@@ -53,7 +53,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Marks](marks.md): letting the commit work them out, and the room of a rating whose flow can reverse.
 
 ## When the forecast is wrong
-- [Correcting the model](correcting-the-model.md): how measurements reach a session, and why one sensor can only narrow a limit.
+- [Correcting the model](correcting-the-model.md): how measurements reach a session, and why loosening a limit takes two kinds of sensors.
 - [Weather](weather.md): volt-var curves, the width of the margin, and shedding overloads.
 - [Beating tuned curves](beating-tuned-curves.md): steeper and slower curves, and shedding for voltage and for import.
 - [Regulators and capacitors](regulators.md): why their own controls must be off, and how their buses command them.
