@@ -92,6 +92,16 @@ impl Iteration {
             && self.solved_problem().is_some_and(|problem| problem.bids.iter().any(is_outside))
     }
 
+    /// The places of the devices whose expected power does not relieve the network's limits, by their prices.
+    pub fn straining_devices(&self, site: &Site) -> impl Iterator<Item = usize> {
+        let ranges = self.forecast().into_iter().flat_map(|forecast| &forecast.ranges);
+        let all = site.devices.iter().zip(ranges).zip(self.solver.device_premiums(site)).enumerate();
+        all.filter_map(|(place, ((device, range), premium))| {
+            let premium = premium.p + device.q_per_p.unwrap_or(0.0) * premium.q;
+            (premium * range.p_ref <= 0.0).then_some(place)
+        })
+    }
+
     fn knows_of_connections(&self) -> bool {
         self.devices.has_connections() || self.narrower.knows_of_any()
     }

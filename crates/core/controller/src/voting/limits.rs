@@ -6,7 +6,8 @@ use feederwide_agreement::Failure;
 use feederwide_model::Allotment;
 
 impl Voting {
-    /// Those of the newest commit. If a later session has failed for a limit of the network that left these no room, they get their floors.
+    /// Those of the newest commit. If a later session has failed for a limit of the network that left these no room, they get
+    /// their floors where that relieves it.
     pub(super) fn offer_limits(&mut self, Basis { site, iteration, .. }: Basis, out: &mut Vec<Action>) {
         if !iteration.devices().has_connections() || !self.agreement.is_caught_up() {
             return;
@@ -16,16 +17,18 @@ impl Voting {
             && (session, Cause::from(reason)) == (iteration.session(), Cause::Limit)
             && session > committed
             && iteration.devices().have_limits_given_way()
+            && self.refuted_by.replace(session) != Some(session)
         {
-            self.refuted = Some(committed);
+            self.refuted.extend(iteration.straining_devices(site).map(|device| (device, committed)));
         }
-        let (part, is_refuted) = (self.agreement.own_part(), self.refuted == Some(committed));
-        let offered = Some((committed, part.map(|(commit, _)| commit.candidate), is_refuted));
+        self.refuted.retain(|_, own| *own == committed);
+        let part = self.agreement.own_part();
+        let offered = Some((committed, part.map(|(commit, _)| commit.candidate), self.refuted.len()));
         if std::mem::replace(&mut self.offered, offered) != offered {
             let allotments = part.iter().flat_map(|(_, plan)| &plan.allotments);
             // An order may have left less than the floors.
             let stands = |one: &&Allotment| {
-                !is_refuted
+                !self.refuted.contains_key(&one.device)
                     || site
                         .devices
                         .get(one.device)

@@ -4,7 +4,7 @@ use crate::{breaches, clean_sweep, passed, script, with_script};
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate, generate_region};
-use feederwide_model::{Allotment, Ground, Limit, Session};
+use feederwide_model::{Allotment, Ground, Limit, Power, Session};
 use feederwide_record::{Record, Served, verify};
 use feederwide_sim::{Options, as_shipped, small_failover_scenario, small_scenario};
 use std::collections::BTreeMap;
@@ -93,15 +93,45 @@ fn connections_keep_every_promise_through_faults_and_orders() {
     assert!(totals.applied > 30, "{totals:?}");
 }
 
-#[test]
-fn a_session_that_fails_even_at_the_floors_leaves_those_where_the_limits_had_no_room() {
+/// The second session fails, as its loads are `times` as large. Returns the worst excesses of a voltage and of a current, in
+/// tolerances: under the first session's limits, under those that are kept in the end, and at the floors.
+fn excesses_after_a_failure(times: f64) -> [[f32; 2]; 3] {
     let mut case = streets(1.0, 0.0005, 2);
-    (0..160).for_each(|bus| case.conditions_mut(Session(2)).scale_load(bus, -10.0));
+    (0..160).for_each(|bus| case.conditions_mut(Session(2)).scale_load(bus, times));
     let record = passed(&case, &real(Options::default())).record;
     assert!(allotments(&record, 2).next().is_none());
-    let last = BTreeMap::from_iter(record.kept.iter().map(|row| (row.device, row.session)));
-    let at_floors = last.values().filter(|session| session.is_none()).count();
-    assert!(2 * at_floors > last.len(), "{at_floors} of {}", last.len());
+    let first = BTreeMap::from_iter(record.envelopes.iter().map(|row| (row.device, row.allotment.limits)));
+    let last = BTreeMap::from_iter(record.kept.iter().map(|row| (row.device, row.limits)));
+    let problem = case.problem(&case.network().trees()[0], Session(2));
+    [first, last, BTreeMap::new()].map(|limits| {
+        let powers = problem.devices().map(|(_, device, range)| {
+            let own = limits.get(&device.id).copied().unwrap_or(device.floors());
+            Power { p: range.p_ref.clamp(-own.import_mw, own.export_mw), q: 0.0 }
+        });
+        let violations = problem.violations(&Vec::from_iter(powers));
+        [false, true].map(|is_current| {
+            let of_kind = violations.iter().filter(|one| (one.limit == Limit::Current) == is_current);
+            of_kind.map(|one| f32::from(one.tolerances())).fold(0.0, f32::max)
+        })
+    })
+}
+
+#[test]
+fn a_session_that_fails_even_at_the_floors_leaves_no_more_excess_than_those() {
+    let [before, after, at_floors] = excesses_after_a_failure(-10.0);
+    assert!(before[0] > at_floors[0] + 1.0, "{before:?} {at_floors:?}");
+    assert!((0..2).all(|kind| after[kind] <= at_floors[kind] + 1.0), "{after:?} {at_floors:?}");
+}
+
+#[test]
+fn a_session_that_fails_for_its_loads_takes_no_export_that_relieves_those() {
+    for times in [5.0, 8.0] {
+        let [before, after, at_floors] = excesses_after_a_failure(times);
+        assert!(
+            at_floors[1] > before[1] && (0..2).all(|kind| after[kind] <= before[kind]),
+            "{before:?} {after:?}"
+        );
+    }
 }
 
 /// Its vote proves only the excess that the solver has declared.
