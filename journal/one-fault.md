@@ -56,7 +56,7 @@ In models 123 and 124 one register holds both the setpoint and the cap, and its 
 
 The last needs every later host to know that a silent device may have no timer. Only the case outlasts all disks, and that is the `control` `untimed`. None of these was built.
 
-Each row gives up one thing that we may not, so this is now an assumption of the contract. So is an inverter that is [replaced while it is silent](winning-back.md#not-mended).
+For a while this was an assumption of the contract, as was an inverter that is [replaced while it is silent](winning-back.md#not-mended). Both are [known issues again](excuses.md#a-second-reading).
 
 ## Shedding behind a weak line
 
