@@ -227,7 +227,7 @@ Of 10,000 from 7940000000 with `--mixed`, 54 failed. The first 4,250 ran before 
 | seeds, less 7940000000 | kind | the cause |
 | --- | --- | --- |
 | 9246 | wrong | A cap had lowered a load's setpoint to the 0 that it reverts to, and was lifted just before a release. The driver then saw no setpoint, and the release was confirmed before the write that switches it off. The load stood at 0 throughout. The release now waits for that write or the timer. |
-| 8429 | the bench's | A cap of 4,000 W and its tolerance were exactly 7,875 steps. The driver rounded down and the simulated device up, which so took its own cap for a setpoint. Such a device now gets the next rating. |
+| 8429 | the bench's | A cap of 4,000 W and its tolerance were exactly 7,875 steps. The driver rounded down and the simulated device up, which so took its own cap for a setpoint. Giving such a device the next rating hid that case, so it now rests at either count. |
 | 6828 | wrong | With no fault, the loads collapse a voltage while no session commits. The inverter is far larger than its line, so beyond the nose its curve's reactive power lowers the voltage, and holds it there under the next commit. The plant has no undervoltage trip. A session's curve now ends at the nose, by the resistance of the bus's own line. That mended this and 7950000729. The whole path's resistance, which an unbalanced feeder needs too, would take another sum on the wire, and was not built. |
 | 675, 2161, 2445 | wrong, open | Best effort commits, as unproved, setpoints that [cost more than the fallbacks](bugs/best-effort-hid-cost-behind-its-excesses.md). In 675 a full disk leaves a bus only its first vote. |
 | 6867 | wrong, open | Marks are far too wide, beside regulators and curves on an unbalanced feeder. It is not traced. |

@@ -52,6 +52,7 @@ still_fails! {
 }
 
 passes! {
+    a_failed_session_raises_no_capped_limit_to_its_floors: 7950000347_u64, "--mixed --bounds --orders --further-orders";
     no_limit_rises_at_a_bus_that_restarts_late: 760191_u64, "--connections --orders";
     connections_keep_their_floors_beside_an_old_release:
         770068_u64, "--unbalanced --zip --steppers --curves --caps --connections --upgrades --orders --poll-s 5 --layout real";
@@ -64,6 +65,7 @@ passes! {
         7940008429_u64, "--unbalanced --curves --caps --untimed --failover --device-request-ms 20 --layout real";
     sessions_commit_while_connections_may_keep_any_limits: 741025_u64, "--connections --failover --layout real";
     a_client_that_has_yet_to_poll_is_not_left_out: 8800000065_u64, "--mixed";
+    nor_is_one_of_another_seed: 6400000160_u64, "--mixed";
     a_client_that_has_yet_to_poll_fails_no_session_by_its_range: 2100004398_u64, "--mixed";
     a_client_that_has_yet_to_poll_keeps_no_session_from_converging: 6100007713_u64, "--mixed";
     a_second_try_takes_in_a_device_that_has_come_back:

@@ -192,10 +192,11 @@ impl Connection<'_> {
         let from_s = span_s.start + self.allowances.clock_error_s + ROUNDING_S;
         let is_unproved = |row: &KeptRow| {
             let lately_s = open_s.start..row.time_s;
-            // An order may leave it less. A fault since the vote, or a refutation, may leave it its floors.
-            let has_fallen_back =
-                row.session.is_none() && (self.is_hit(&lately_s) || self.is_refuted(row.time_s));
-            let may_be_less = has_fallen_back || self.orders(&lately_s).next().is_some();
+            // An order or a refutation may leave it less. A fault since the vote may leave it its floors, even if those are more.
+            let has_fallen_back = row.session.is_none() && self.is_hit(&lately_s);
+            let may_be_less = has_fallen_back
+                || (row.session.is_none() && self.is_refuted(row.time_s))
+                || self.orders(&lately_s).next().is_some();
             let least = if may_be_less { self.least_allowed(&lately_s) } else { own.span().least };
             let most = if has_fallen_back { self.device.floors() } else { least };
             !own.span().with(least).with(most).contains(row.limits) && row.session <= Some(session)

@@ -127,7 +127,8 @@ enum Reversion {
     /// It stays on at 0 if this switch is on, and otherwise goes off. Nothing gives it another value to revert to.
     IdleIf(usize),
     /// It is a limit that no timer ends. With this many counts it keeps the device's fallback cap, and no setpoint.
-    RestsAt(i32),
+    /// The two differ only if a step lies just at the cap's tolerance, where rounding decides.
+    RestsAt([i32; 2]),
     /// It adopts a stored curve. Model 705 begins here.
     Curve(usize),
 }
@@ -177,11 +178,7 @@ impl RegisterMap {
     /// As it comes from the factory. Its steps divide those of `wanted`.
     fn new(device: &Device, wanted: Resolution) -> Self {
         let size_w = device.s_max_mva * 1e6;
-        let is_on_a_step = |full: f64, cap: f64| {
-            // With a step just at the cap's tolerance, rounding would decide which of two counts keeps the cap.
-            let most = (cap + tolerance::DEVICE_MW / 2.0) / (full / FULL_COUNTS);
-            cap % (full / FULL_COUNTS) < tolerance::DEVICE_MW / 4.0 && (most - most.round()).abs() > 1e-9
-        };
+        let is_on_a_step = |full: f64, cap: f64| cap % (full / FULL_COUNTS) < tolerance::DEVICE_MW / 4.0;
         let watts = rating(size_w, |full| device.fallback_mw.is_none_or(|cap| is_on_a_step(full, cap)));
         let of_steps = |step: f64| {
             step * FULL_COUNTS * 10_f64.powf((device.s_max_mva / step / FULL_COUNTS).log10().ceil().max(0.0))
@@ -226,7 +223,8 @@ impl RegisterMap {
                 .iter_mut()
                 .rfind(|one| one.role != Role::Reactive)
                 .expect("each make has a limit");
-            limit.reversion = Reversion::RestsAt(((cap_mw + tolerance::DEVICE_MW / 2.0) / limit.step) as i32);
+            let counts = (cap_mw + tolerance::DEVICE_MW / 2.0) / limit.step;
+            limit.reversion = Reversion::RestsAt([-1e-9, 1e-9].map(|error| (counts + error) as i32));
         }
         map.add_measurements(watts.1);
         map.words.extend([0xffff, 0]);
@@ -492,7 +490,7 @@ impl RegisterMap {
             Reversion::Off => false,
             Reversion::OffUnlessPinned => function.has_reverted,
             Reversion::IdleIf(enable) => self.words[enable] == 1 && function.has_reverted,
-            Reversion::RestsAt(counts) => self.get(&function.value) == counts,
+            Reversion::RestsAt(counts) => counts.contains(&self.get(&function.value)),
             Reversion::To { enable, value } => {
                 (self.words[enable] == 1 || function.has_reverted)
                     && self.words[value] == self.words[function.value.start]

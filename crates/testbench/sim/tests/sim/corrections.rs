@@ -6,7 +6,9 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::{Discrepancy, SensorFault, Suspect};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::{BusId, Correction, Device, DeviceId, Limit, Measurement, PhaseReading, Session};
+use feederwide_model::{
+    BusId, Correction, Device, DeviceId, Limit, Measurement, PhaseReading, Session, Violation,
+};
 use feederwide_plant::{Plant, Readings, RecordError, SensorDefect, Sensors, true_case};
 use feederwide_record::{Record, verify};
 use feederwide_sim::{Bug, Meters, Options, Simulation, Trial, trial};
@@ -62,17 +64,28 @@ fn sensing(seed: u64, wrong_records: &[RecordError], options: Options) -> Option
     }
 }
 
-/// How far the voltages of the `real` network are beyond their limits at the setpoints of these sessions.
-fn worst_pu(real: &Case, record: &Record, sessions: RangeInclusive<u32>) -> f64 {
-    let violations = sessions.map(Session).flat_map(|session| {
+/// The limits that the `real` network passes at the setpoints of these sessions.
+fn violations(
+    real: &Case,
+    record: &Record,
+    sessions: RangeInclusive<u32>,
+) -> impl Iterator<Item = Violation> {
+    sessions.map(Session).flat_map(|session| {
         let told = |(_, device): &(usize, Device)| {
             let row = record.setpoints.iter().find(|row| (row.session, row.device) == (session, device.id));
             row.unwrap().setpoint.power()
         };
         let powers = Vec::from_iter(real.network().devices().iter().map(told));
         real.problem(&real.network().trees()[0], session).violations(&powers)
-    });
-    violations.filter(|one| one.limit != Limit::Current).map(|one| one.excess()).fold(0.0, f64::max)
+    })
+}
+
+/// How far its voltages are then beyond theirs.
+fn worst_pu(real: &Case, record: &Record, sessions: RangeInclusive<u32>) -> f64 {
+    violations(real, record, sessions)
+        .filter(|one| one.limit != Limit::Current)
+        .map(|one| one.excess())
+        .fold(0.0, f64::max)
 }
 
 /// How far a session has moved any voltage limit of an unbalanced bus outwards.
@@ -267,7 +280,7 @@ fn inverters_with_one_wrong_nominal_voltage_loosen_no_limit() {
         let voltages = readings.devices.iter_mut().flatten().flat_map(|own| &mut own.v_pu);
         voltages.for_each(|v_pu| *v_pu *= 230.0 / 240.0)
     });
-    assert_eq!(worst_pu(&case, &record, 1..=3), 0.0);
+    assert_eq!(Vec::from_iter(violations(&case, &record, 1..=3)), []);
 }
 
 /// The source stands at 1.03 pu, so no setpoints could keep the limit that this reading calls for.

@@ -29,8 +29,9 @@ fn a_former_copy_beside_an_old_disk_commits_only_on_votes_that_are_on_record() {
         assert_eq!(trial.findings, []);
         assert_eq!(trial.summary.sessions.last().unwrap().outcome, Verdict::Applied);
     }
-    for finding in former_copies_beside_an_old_disk(false).into_iter().flat_map(|trial| trial.findings) {
-        assert!(finding.to_string().contains("took in an iterate"), "{finding}");
+    for Trial { findings, summary, .. } in former_copies_beside_an_old_disk(false) {
+        assert!(findings.iter().all(|it| it.to_string().contains("took in an iterate")), "{findings:?}");
+        assert_eq!(summary.sessions.last().unwrap().outcome, Verdict::Applied);
     }
 }
 
