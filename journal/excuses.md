@@ -60,3 +60,48 @@ They are marked † in the table. Each hides a cost that the known issues list, 
 | A cap parks a device whose setpoint a restarted controller has only found | It could lower what it has found. |
 | A second copy releases what the former has applied | It could adopt that from the device. |
 | Any session but the last may fail | Nothing says how many a given fault must cost. |
+
+## A second reading
+Another reader went through every check, test and generator that changed after `0f9f2957`, and through the changes that bear on the proofs.
+
+### What was weaker, and is restored
+| change | why it was weaker | now |
+| --- | --- | --- |
+| Two new assumptions: a silent inverter is not replaced, and a device with one register stays in reach | A design can prevent each. It can trust no silent cap, or park at an order's cap. That costs room or sessions, which are not promised. `order status` even shows the second beforehand. | Known issues again. Their tests had stayed. |
+| `verify` let a connection *rise* to its floors after a failed session | That excused the very bug which "Never raise a capped connection to its floors for a failed session" had mended. | Only a fault excuses that. Seed 7950000347 is a test, and fails without that mend. |
+| A failed session took connections to their floors, whichever way the limit was passed | Nothing judged that state. With loads five times as large at noon, the homes lost the export that relieved the line, and its overload rose from 68 tolerances to 76. | Only a connection whose price says that it strains the network falls back. The overload stays at 68. |
+| That mend's test asked only that most connections are at their floors | Its known issue had asked it of all. | No excess may be left that the floors would end. |
+| No simulated device had a step just at its cap's tolerance | The generator was kinder, although the bench was indeed at fault. | Such devices are drawn again, and rest at either count. |
+| `two_copies` sorted its runs, and asked no recovery of one kind. A test of wrong nominal voltages no longer looked at currents. 6400000160 was dropped. | | All three are asked again. |
+
+Afterwards 300 new seeds from 7990000000 and 7990002000 passed with `--connections --orders`, and 60 from 7990001000 with `--untimed --caps`.
+
+### What is still weaker
+| | why it stays |
+| --- | --- |
+| Promise 3 for a connection reads "raises no limit". No limits are proved for the floors that follow, and `verify` lets any connection of the tree take them. | The former reading left limits that were known to be too high. The price is a guide to which ones help, and no proof. |
+| `verify` allows floors above the proved limits after a fault | A client's default control does that. The promise had said so, but the check had been stricter. |
+| The sweep skips the cost and the recovery once a bad sensor has got a connection distrusted | It is the known issue of a device's false meter, on a new kind of device. |
+| Promise 2 rests on `is_first`, for a dark site beside a tree that has lost every disk | It takes `--first-fleet`, and that word sent a second time. It is a known issue without a test, and no assumption. |
+| `two_copies` lets an old disk take the iterate of a former copy that had not caught up | The one seed had passed by luck. Those runs are a known issue's test. |
+| A timer that runs out in a changeover beside a dead witness (6100002598) | The scripted test has the lost lease and the released devices, but no sweep seed shows the timer. |
+
+### The others
+| change | verdict |
+| --- | --- |
+| The plant under wrong records | Stricter, since it was not judged at all. Runs with right records are judged as before. |
+| A lost sensor gives two minutes of readings first | As strict. No controller had polled its one reading, so none could name it. |
+| The plant holds an inverter under a cap beside its setpoint | As strict. The register does that. |
+| Regions in lockstep, and the inspector's comparison of iterates | As strict. Each actor sees the same events in the same order. |
+| `--mixed` draws connections and sensors | Stricter. The named seeds keep their features. |
+| The line before a regulator | Stricter. The first form asked for a mark where the proof rightly refuses, and never passed. The second tests both verdicts. |
+| The handback's gaps, the windows' bounds, four known issues that became tests, and Python's fleet without `--first-fleet` | Stricter. |
+| The message for a clock that goes ahead | As strict: the same script fails the same session. Its reason no longer names the slow link. |
+| An overload that is "reactive" is now 5% real, not a third | As strict. A third now sheds, and has its own test. |
+| A node's 77 series, and Python's planning rows and steps | As strict. The count must still not grow with the buses. |
+| `history` exits with 1 after a host was down | It can break a program of 0.4.0, so the changelog now has the step. |
+| Only late votes forfeit their credit | Sound. Credit is kept only under the name that the centre finds to be current. |
+| Corrected votes, narrower parabolas, less allowance, a restart after a collapsed search | Sound. They choose setpoints, multipliers or room, and the certificate trusts none of those. |
+| An iterate is saved once a minute between sessions | Sound. No promise rests on a saved iterate. |
+| A beat tells of rest | Sound. Its tag covers the whole message that the receiver fills in. |
+| A standby inherits its own legacy | Sound. A handover never resumes, and a majority must still name that lease as the last. |
