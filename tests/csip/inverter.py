@@ -31,7 +31,7 @@ class Inverter(BaseConnector):
 
     async def update_qv(self, params):
         if params.get("qv_mode_enable"):
-            self.told["curve"] = list(zip(params["qv_curve_v_pts"], params["qv_curve_q_pts"]))
+            self.told["curve"] = list(zip(params["qv_curve_v_pts"], params["qv_curve_q_pts"], strict=True))
         self.take("var", params["qv_curve_q_pts"][1] * self.rating_w / 100 if params.get("qv_mode_enable") else None)
 
     async def fetch_monitoring(self):
