@@ -1,4 +1,4 @@
-//! Unbalanced trees whose every link is slow, so that a vote cannot wait for an answer.
+//! Trees whose every link is slow, so that a vote cannot wait for an answer.
 
 use crate::obedience::case_of;
 use crate::{at_bus, checked, script, verdicts, with_script};
@@ -10,10 +10,14 @@ use feederwide_sim::{Options, Outcome};
 use std::time::Duration;
 
 /// Two feeders of this `depth`, at night.
-fn twins(depth: usize) -> Case {
+fn balanced_twins(depth: usize) -> Case {
     let (buses, shape) = (2 * depth + 40, Shape::Twin);
     let recipe = Recipe { buses, depth, shape, start_hour: 2.0, sessions: 2, seed: 1, ..Recipe::default() };
-    generate(&recipe).unwrap().unbalanced(1)
+    generate(&recipe).unwrap()
+}
+
+fn twins(depth: usize) -> Case {
+    balanced_twins(depth).unbalanced(1)
 }
 
 /// A tenth of the devices are silent throughout.
@@ -99,4 +103,15 @@ fn known_issue_a_far_street_loses_its_credit_if_a_range_is_withdrawn_outside_it(
 #[test]
 fn a_vote_keeps_its_credit_if_it_knows_of_the_withdrawal_while_the_farthest_do_not() {
     commit_beside_dear_room(400, [1, 2, 100]);
+}
+
+/// Until a bus hears that the session is the first, a device that it has never reached may hold any setpoint. A balanced tree
+/// would wait 9 s more for the news that such a range is withdrawn.
+#[test]
+fn a_first_session_withdraws_nothing_for_devices_that_are_silent_from_the_start() {
+    let silent = script("who = { share = 0.1 }; session = 1", "'unreachable'");
+    let faults = with_script(&format!("lead_in_s = 20.0\nfrom_boot = true\n{silent}"));
+    let options = Options { links: Profile::Bursty, period: Duration::from_secs(61), ..faults };
+    let first = checked(&balanced_twins(100), &options).remove(0);
+    assert!(first.decided_s.is_some_and(|seconds| seconds < 15.0), "{first:?}");
 }
