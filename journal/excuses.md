@@ -94,7 +94,7 @@ Afterwards 300 new seeds from 7990000000 and 7990002000 passed with `--connectio
 | The plant holds an inverter under a cap beside its setpoint | As strict. The register does that. |
 | Regions in lockstep, and the inspector's comparison of iterates | As strict. Each actor sees the same events in the same order. |
 | `--mixed` draws connections and sensors | Stricter. The named seeds keep their features. |
-| The line before a regulator | Stricter. The first form asked for a mark where the proof rightly refuses, and never passed. The second tests both verdicts. |
+| The line before a regulator | Stricter. The first form asked for a mark where the proof rightly refuses, and so failed. The second tests both verdicts. |
 | The handback's gaps, the windows' bounds, four known issues that became tests, and Python's fleet without `--first-fleet` | Stricter. |
 | The message for a clock that goes ahead | As strict: the same script fails the same session. Its reason no longer names the slow link. |
 | An overload that is "reactive" is now 5% real, not a third | As strict. A third now sheds, and has its own test. |
