@@ -5,9 +5,10 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate, generate_region};
 use feederwide_model::{Allotment, Ground, Limit, Power, Session};
-use feederwide_record::{Record, Served, verify};
+use feederwide_record::{KeptRow, Record, Served, verify};
 use feederwide_sim::{Options, as_shipped, small_failover_scenario, small_scenario};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Some streets at noon, whose homes are within `margin_mw` of their forecasts.
 fn streets(share: f64, margin_mw: f64, sessions: usize) -> Case {
@@ -173,4 +174,21 @@ fn known_issue_connections_whose_floors_may_collapse_a_balanced_voltage_fail_eve
 fn known_issue_a_distant_connection_keeps_limits_that_expose_a_voltage() {
     let case = small_scenario(771356).0.unbalanced(771356).with_connections(1.0, 0.0005, 771356);
     passed(&case, &Options { links: Profile::Lan, ..Options::default() });
+}
+
+#[test]
+#[should_panic(expected = "have risen again")]
+fn known_issue_a_restart_brings_back_the_limits_that_a_failed_session_has_taken() {
+    let mut case = streets(1.0, 0.0005, 2);
+    (0..160).for_each(|bus| case.conditions_mut(Session(2)).scale_load(bus, -10.0));
+    let script = script("who = 'all'; session = 2; after_s = 130; for_s = 2", "'kill', disk = 'intact'");
+    let mut options = real(with_script(&script));
+    options.devices.set_poll(Duration::from_secs(60));
+    let (record, mut last) = (passed(&case, &options).record, BTreeMap::new());
+    let has_risen = |row: &&KeptRow| {
+        let former_mw = last.insert(row.device, row.limits.export_mw);
+        row.time_s > 430.0 && former_mw.is_some_and(|mw| row.limits.export_mw > mw)
+    };
+    let risen = record.kept.iter().filter(has_risen).count();
+    assert_eq!(risen, 0, "{risen} limits have risen again");
 }
