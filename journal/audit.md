@@ -544,3 +544,27 @@ The 27 fleets that did not repeat a first session had 350 kills, 95 lost disks, 
 - It names a setpoint's session by its value, so it erred where the service issued one table twice.
 - Seven commits cost 1.4% to 10% more than its optimum with room. It does not know the proof's ranges. In the two that were read, a left-out inverter might still have held an older setpoint at the vote. The others were not traced.
 - One line was 1.7% over its rating for 6 s, while a paused host left a commit applied in part. The contract allows that.
+
+## Connections, slow trees and sensors, tried as a user would at 31a32e74
+
+### Boxes are far dearer than was known
+The known issues had 2.2% for ranges of over ten steps. A device that has just fallen silent may still hold its setpoint, and so has several, and six such devices are enough.
+These are three unbalanced feeders of 90 buses and 67 devices or so, with `lan` links. The devices fall silent 10 s before the second forecast. Each figure is that session's cost over the optimum with room, by `verify`.
+
+| silent devices | seed 9215, `comb` | 9216, `feeder` | 9222, `comb`, at noon |
+| --- | --- | --- | --- |
+| 2 or 3 | under 1% | under 1% | under 1% |
+| 6 | 7.2% | 3.2% | 1.3% |
+| 11 | 3.5% | 17.3% | **36.7%** |
+| 17 | 6.1% | 14.0% | 4.3% |
+| 24 | 17.9% | 16.2% | 9.5% |
+| 6 or 11, with 150 steps in place of 10 | 0.01% | 0.01%, or under 1% without room | the same |
+
+The cases are `generate --buses 90 --depth 45 --unbalanced --fallback-kw 2`. The last row shows the cause, but is no mend: with more silent devices a message outgrew its datagram, in six runs of six. A host of 0.4.0 also reads only ten steps.
+It first showed in simulations with `field` links, restarts, and devices that return in the session. Those were aimed at the credit of a withdrawal, but the build at 0f9f2957 fails the same six seeds by about as much, and instant links do not help.
+Of 11 such feeders 6 broke promise 5, one of them also with marks that no device comes near. None of 13 regions of 200 buses did, whose devices are small. No limit was passed beyond its mark.
+Merging the smallest steps into a box, and keeping the largest whole, was not tried.
+
+### A restart forgets a refutation
+After a session had failed for its loads, all twelve connections had their floor of 3 kW. A takeover gave two of them 6.5 kW again, and a restart of all hosts gave each 5.9 to 13.5 kW. Those are the last commit's limits, which the failed forecast had shown to be too high.
+Only memory holds whose limits were refuted. A mend in which a restarted bus takes all its own for refuted passed its test, and was dropped: it also takes the exports that relieve the overload, which a standby cannot tell without the prices. The refutation has to be saved with the failure.

@@ -2,7 +2,9 @@
 
 use crate::obedience::{SOLAR_AND_BATTERY, case_of, losing, small_case};
 use crate::{at_bus, changed, passed, problem_of, script, verdicts, with_script};
+use feederwide_channel::Profile;
 use feederwide_grid::Case;
+use feederwide_grid::generate::{Recipe, Shape, generate_planned};
 use feederwide_model::{BusId, FlowLimit, Limit, Power, Session, Violation};
 use feederwide_record::{ExceededRow, Record, verify};
 use feederwide_sim::Verdict::Applied;
@@ -201,6 +203,18 @@ fn nor_are_the_ranges_of_two_buses() {
 fn known_issue_the_ranges_of_many_unbalanced_devices_are_credited_as_boxes() {
     let [of_steps, of_boxes] = [9, 10].map(assert_no_needless_room_on_a_lateral);
     assert!(of_boxes > of_steps - 0.001, "the room is needless: {of_boxes} against {of_steps}");
+}
+
+/// They may still hold their setpoints, so each has several steps. The cost is 11% over the optimum with room.
+#[test]
+#[should_panic(expected = "over the optimum")]
+fn known_issue_six_devices_that_have_just_fallen_silent_make_an_unbalanced_commit_far_too_dear() {
+    let recipe =
+        Recipe { buses: 90, depth: 45, shape: Shape::Comb, sessions: 2, seed: 9215, ..Recipe::default() };
+    let case = generate_planned(&recipe).unwrap().with_solar_fallback(0.002).unbalanced(9215);
+    let lost =
+        script("who = { devices = [1, 5, 24, 30, 31, 33] }; session = 1; after_s = 290", "'unreachable'");
+    passed(&case, &Options { links: Profile::Lan, ..with_script(&lost) });
 }
 
 /// The silent plant stops, and the voltage falls by 2%. The same power then takes that much more current.
