@@ -174,7 +174,7 @@ mod tests {
         strategy.hear(0, Advice { bound_tries: 1, ..Advice::default() });
         let advised = strategy.strained_premium();
         strategy.begin_session(true, false, start);
-        assert_eq!([before, advised, strategy.strained_premium()], [-30.0, -1.0, -30.0]);
+        assert_eq!([before, advised, strategy.strained_premium()], [-100.0, -1.0, -100.0]);
         assert!(
             !strategy.tactics(&site).narrows_regions,
             "a site without priced limits gains nothing by that"

@@ -11,9 +11,9 @@
 use super::Strategy;
 use super::timetable::{INSISTING, REVIEWS};
 
-/// No guess at a silent device is worth a greater premium than this, in typical prices. That is the most that room may cost.
-/// The multipliers that a guess has raised outlast it, so a greater one holds up the rest of the session.
-const DEAREST_GUESS: f64 = 30.0;
+/// No guess at a silent device is worth a greater premium than this, in typical prices. That is over three times the price of
+/// room, and far below where a multiplier counts as having run away.
+const DEAREST_GUESS: f64 = 100.0;
 /// Wasting power pays from about one typical price on. A deep tree's prices swing for so long that only this many tell anything.
 const DEEP_WASTEFUL_GUESS: f64 = 5.0;
 

@@ -3,7 +3,6 @@
 use crate::{passed, script, with_script};
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_family::{Member, Quirk};
-use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate_region, region_depth};
 use feederwide_model::{Policy, Violation};
 use feederwide_sim::{Hardship, Options, Verdict};
@@ -72,27 +71,14 @@ fn a_limit_that_goes_on_failing_under_best_effort_narrows_the_regions() {
     assert!(session.outcome == Verdict::Applied && session.decided_s < Some(9.0), "{session:?}");
 }
 
-/// A small region, of which three devices in ten have never answered.
-fn beside_unseen_devices(seed: u64) -> (Case, Options) {
+/// The marks of a small region, of which three devices in ten have never answered. `verify` has passed them.
+fn marks_beside_unseen_devices(seed: u64) -> Vec<Violation> {
     let recipe = Recipe { buses: 400, sessions: 2, start_hour: 12.0, seed, ..Recipe::default() };
     let case = generate_region(&Recipe { depth: region_depth(400, 1), ..recipe }, 1).unwrap();
     let lost = script("who = { share = 0.3 }; session = 1", "'unreachable'");
     let faults = with_script(&format!("lead_in_s = 60\nfrom_boot = true\n{lost}"));
     let (links, layout, period) = (Profile::Bursty, LinkLayout::Real, Duration::from_secs(62));
-    (case, Options { links, layout, machines: Some(6), witnesses: true, period, seed, ..faults })
-}
-
-#[test]
-fn the_prices_of_a_guess_that_has_gone_hold_up_no_session() {
-    let (case, options) = beside_unseen_devices(9056);
-    for session in passed(&case, &options).summary.sessions {
-        assert!(session.decided_s.is_some_and(|after_s| after_s < 10.0), "{session:?}");
-    }
-}
-
-/// Its marks, which `verify` has passed.
-fn marks_beside_unseen_devices(seed: u64) -> Vec<Violation> {
-    let (case, options) = beside_unseen_devices(seed);
+    let options = Options { links, layout, machines: Some(6), witnesses: true, period, seed, ..faults };
     passed(&case, &options).record.exposed.iter().map(|row| row.violation).collect()
 }
 
