@@ -50,6 +50,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [A jump in the price](price-jumps.md): why reactive power swung under a hub until the iterate diverged, and a false "no solution".
 - [Four traces in the largest tree](four-traces.md): an exporting line's room, buffers in a new fleet, and jumps in the price.
 - [A dear guess, windows in a row, and what is left of the timetable](dear-guesses.md): the slow session beside an area's silent devices, and each timed rule alone.
+- [The prices that a guess leaves behind](withdrawn-guesses.md): slower sessions and needless marks beside unseen inverters, and the mends that lost.
 - [Marks](marks.md): letting the commit work them out, and the room of a rating whose flow can reverse.
 
 ## When the forecast is wrong

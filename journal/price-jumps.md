@@ -45,6 +45,8 @@ The lower of those thresholds also doubled ckt7's cold start, from 3.2 to 6.3 s.
 **What did not help,** on the same hub with the skipping as it was: a longer memory for the damping, a greater proximal weight, slower multipliers while prices oscillate, and the lower price for all the solver's scales.
 One round of these trials was wasted on time limits that a healthy run did not meet either. A hub's agreement, whose work grows with the square of its ports, took more of the processor than its solver.
 
+Skipping less [slows some sessions beside unseen inverters](withdrawn-guesses.md).
+
 ## No blame without a power flow
 A solution that is over 0.6 pu from its voltage without load is no power flow, since its legs are not expanded there. Such a bus now withdraws its blame. If the tree is searching for its nearest miss, it [begins again](strategy.md), once.
 The second attempt comes after the first refinement, so it skips no time. That restart has no test of its own, and we did not measure what it gains. A session that diverges twice still ends with "no setpoints were found", and names no limit.

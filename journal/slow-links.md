@@ -114,7 +114,7 @@ Marks fell from 11 to 2, and the seconds outside the limits from 148 to 109. The
 2. **A site that goes dark on the trunk.** A successor starts after 5.5 to 6 s. Its recovery replies must cross the site, and then its votes. For a site of 80 hops that dies at 4 s, that is 140 hops until the takeover, 125 to catch up, and 80 and more to the centre, of 480.
    The proxy's sites span 20 to 95 hops, so it overstates this.
 3. **Marks after a restart.** A site that dies between its vote and the commit leaves wide marks beyond it, and the widening makes those wider: 612 against 172 on seed 6.
-4. **Held room does not follow a guess that is taken back.** An inverter's upward range appears only then, and may get none. That is the likely cause of a line that was needlessly exposed by 10% in a cold session on real machines.
+4. **Room is given up before the prices have settled,** [after a guess is taken back](withdrawn-guesses.md#a-street-that-gives-up-its-room). That needlessly exposed a line by 10% in a cold session on real machines. Held room does not follow such a guess either.
 5. **Balanced trees** do not work out their credit, so they still wait for withdrawals. So does a bus that declares its own marks.
 6. **Not run:** the area outages, a large tree's whole hour, and other shapes than a region's.
 

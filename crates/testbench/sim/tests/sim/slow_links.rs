@@ -115,3 +115,36 @@ fn a_first_session_withdraws_nothing_for_devices_that_are_silent_from_the_start(
     let first = checked(&balanced_twins(100), &options).remove(0);
     assert!(first.decided_s.is_some_and(|seconds| seconds < 15.0), "{first:?}");
 }
+
+/// A street of eight rated lines ends a long trunk. An unseen inverter's sun overloads its own service, so that guess
+/// is taken back. By curtailing, its neighbour can keep the street within its ratings. About half of all seeds show it.
+#[test]
+#[should_panic(expected = "other setpoints protect it")]
+fn known_issue_a_far_street_gives_up_its_room_before_its_prices_have_settled() {
+    let [trunk, end, unseen, neighbour] = [120, 128, 129, 130];
+    let line = |bus: u64| {
+        let data = if bus <= trunk { "0.0001,0.0001," } else { "0.025,0.01,0.016" };
+        format!("\n{bus},{},1,{data},0.95,1.05,", bus - 1)
+    };
+    let case = case_of([
+        &format!(
+            "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,123,,,,1,1,0 -120 120{}
+             {unseen},{end},1,2.3,0.5,0.01,0.95,1.05,\n{neighbour},{end},1,1,0.3,0.0145,0.95,1.05,",
+            String::from_iter((1..=end).map(line))
+        ),
+        &format!(
+            "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw
+             0,{unseen},1,solar,15,,-19,667,133,1.5\n1,{neighbour},1,solar,12,,-19,833,167,1.5"
+        ),
+        "session,energy_price,loss_price\n1,50,50",
+        &format!(
+            "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw
+             1,{end},,1,3,1,,\n1,{unseen},0,,13.6,,0,13.6\n1,{neighbour},1,,10.9,,0,10.9"
+        ),
+    ]);
+    let lost = script("who = { devices = [0] }; session = 1", "'unreachable'");
+    for seed in 1..=8 {
+        let faults = with_script(&format!("lead_in_s = 60\nfrom_boot = true\n{lost}"));
+        checked(&case, &Options { links: Profile::Bursty, seed, ..faults });
+    }
+}
