@@ -11,6 +11,7 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::Method;
 use feederwide_fleet::{Plants, fit_for_bench};
 use feederwide_grid::Names;
+use feederwide_model::BusId;
 use feederwide_node::{Bundle, Endpoint, ZonedHost, describe_zone_losses, mqtt};
 use feederwide_provision::{
     Division, Host, Numbering, Past, REGISTER_FILE, ROSTER_FILE, Register, Renumbered, Settings,
@@ -165,7 +166,13 @@ pub fn run(args: &Args) -> Result<Exit> {
             return Err(bad_input(anyhow!("{dir} is not empty, and may hold keys that are in use")));
         }
     }
-    let bundles = division.provision(&transaction.aside(&args.out)?, &settings)?;
+    let keep = |bundle: Bundle| {
+        let (part, dir, zoned) = (&bundle.part, bundle.dir.clone(), ZonedHost::of(&bundle));
+        let refed = part.sites.iter().map(|site| site.bus).filter(|bus| part.first_parents.contains_key(bus));
+        (dir, zoned, Vec::from_iter(refed), (args.bench || args.emulate).then_some(bundle))
+    };
+    let (bundles, zoned, refed, to_fit): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+        division.provision(&transaction.aside(&args.out)?, &settings, keep)?.into_iter().collect();
     Numbering::write(&names, &transaction.aside(&args.out)?)?;
     if args.first_fleet || args.bench {
         feederwide_provision::Roster::mark_as_new(&transaction.aside(&args.out)?)?;
@@ -178,16 +185,16 @@ pub fn run(args: &Args) -> Result<Exit> {
     });
     let addresses = args.plant.iter().map(Endpoint::to_string).collect();
     let plants = Plants { addresses, revert_s: feederwide_node::default_revert_s() };
-    fit_for_bench(&bundles, args.bench.then_some(&plants), emulation)?;
-    let sizes = || bundles.iter().map(|bundle| bundle.part.home_buses().len());
+    fit_for_bench(&Vec::from_iter(to_fit.into_iter().flatten()), args.bench.then_some(&plants), emulation)?;
+    let sizes = || division.buses_of().iter().map(Vec::len);
     let (least, most) = (sizes().min().unwrap_or(0), sizes().max().unwrap_or(0));
     let (count, out) = (bundles.len(), args.out.display());
     let wrote =
         format!("Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys.");
     let mut report = vec![wrote, describe_exposure(&division)];
-    report.extend(describe_zone_losses(&Vec::from_iter(bundles.iter().filter_map(ZonedHost::of))));
+    report.extend(describe_zone_losses(&Vec::from_iter(zoned.into_iter().flatten())));
     report.extend(feederwide_bench::budget::describe(&division));
-    report.extend(describe_refed_buses(args, &bundles));
+    report.extend(describe_refed_buses(args, &refed.into_iter().flatten().collect()));
     report.extend(numbering.warnings(&names, &[]));
     if let Some(register) = &register {
         register.write(&transaction.aside(&args.out)?)?;
@@ -253,11 +260,7 @@ fn past(args: &Args) -> Result<Past> {
 }
 
 /// Another network's buses may have the same numbers, and only the user can tell.
-fn describe_refed_buses(args: &Args, bundles: &[Bundle]) -> Option<String> {
-    let refed = bundles.iter().flat_map(|Bundle { part, .. }| {
-        part.sites.iter().map(|site| site.bus).filter(|bus| part.first_parents.contains_key(bus))
-    });
-    let refed = BTreeSet::from_iter(refed);
+fn describe_refed_buses(args: &Args, refed: &BTreeSet<BusId>) -> Option<String> {
     let dir = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER)).display();
     let (first, count) = (refed.first()?, refed.len());
     Some(format!(

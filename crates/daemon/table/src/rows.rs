@@ -25,14 +25,21 @@ impl<R: Read> Rows<R> {
     }
 
     /// Every cell without the spaces around it, beginning with the header.
-    pub fn into_text(mut self) -> Result<Vec<Vec<String>>, InputError> {
-        let (mut record, mut rows) = (ByteRecord::new(), Vec::new());
-        while let Some(row) = self.read(&mut record)? {
-            let cells = record.iter().map(|cell| String::from_utf8(cell.trim_ascii().to_vec()));
-            let cells: Result<_, _> = cells.collect();
-            rows.push(cells.map_err(|_| InputError::in_row(&self.path, row, "it is not UTF-8"))?);
-        }
+    pub fn into_text(self) -> Result<Vec<Vec<String>>, InputError> {
+        let mut rows = Vec::new();
+        self.for_each_as_text(|cells| rows.push(cells.iter().map(|&cell| cell.to_owned()).collect()))?;
         Ok(rows)
+    }
+
+    /// The same, a row at a time.
+    pub fn for_each_as_text(mut self, mut take: impl FnMut(&[&str])) -> Result<(), InputError> {
+        let mut record = ByteRecord::new();
+        while let Some(row) = self.read(&mut record)? {
+            let cells: Result<Vec<_>, _> =
+                record.iter().map(|cell| str::from_utf8(cell.trim_ascii())).collect();
+            take(&cells.map_err(|_| InputError::in_row(&self.path, row, "it is not UTF-8"))?);
+        }
+        Ok(())
     }
 
     /// The same cells as CSV that any reader takes alike. Those that are not UTF-8 keep their bytes.

@@ -88,7 +88,10 @@ pub struct Tree {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Network {
     sites: Vec<Site>,
-    phase_specs: Vec<Option<PhaseSpec>>,
+    /// By bus index, those of the sources. Any other's is in its wiring.
+    source_phases: HashMap<usize, PhaseSpec>,
+    /// By bus index, the [`PhaseSpec::ratio`] of each other bus that has one.
+    ratios: HashMap<usize, Vec<f64>>,
     /// For each bus and port, the bus at the far end and its port for the same link.
     links: Vec<Vec<(usize, Port)>>,
     depths: Vec<usize>,
@@ -114,11 +117,13 @@ impl Network {
             }
         }
         let mut network = Self::default();
+        network.sites.reserve_exact(specs.len());
+        network.devices.reserve_exact(specs.iter().map(|spec| spec.devices.len()).sum());
         for source in (0..specs.len()).filter(|&at| parents[at].is_none()) {
             let (first_bus, first_device) = (network.sites.len(), network.devices.len());
             let mut stack = vec![source];
             while let Some(at) = stack.pop() {
-                network.append(&mut specs[at])?;
+                network.append(&mut specs[at], children[at].len())?;
                 stack.extend(children[at].iter().rev());
             }
             let tree = network.measure(first_bus..network.sites.len(), first_device..network.devices.len());
@@ -130,22 +135,30 @@ impl Network {
         }
     }
 
-    /// Adds a bus whose parent has been added, and takes its phases.
-    fn append(&mut self, spec: &mut BusSpec) -> Result<(), NetworkError> {
+    /// Adds a bus whose parent has been added, and that will get so many `children`. Takes its phases and its devices.
+    fn append(&mut self, spec: &mut BusSpec, children: usize) -> Result<(), NetworkError> {
         let index = self.sites.len();
-        let mut devices = spec.devices.clone();
-        devices.sort_by_key(|device| device.id);
+        spec.devices.sort_by_key(|device| device.id);
         self.first_device.push(self.devices.len());
-        for device in &devices {
+        for device in &spec.devices {
             if self.device_indices.insert(device.id, self.devices.len()).is_some() {
                 return Err(NetworkError::RepeatedDevice(device.id));
             }
             self.devices.push((index, *device));
         }
         let parent = spec.feed.map(|(parent, _)| self.bus_indices[&parent]);
-        let wiring = self.wire(spec, parent).map_err(|error| NetworkError::Wiring(spec.bus, error))?;
-        self.phase_specs.push(spec.phases.take());
-        self.links.push(parent.map(|parent| (parent, self.links[parent].len())).into_iter().collect());
+        let mut wiring = self.wire(spec, parent).map_err(|error| NetworkError::Wiring(spec.bus, error))?;
+        wiring.iter_mut().for_each(|wiring| wiring.children.reserve_exact(children));
+        match spec.phases.take() {
+            Some(phases) if parent.is_none() => _ = self.source_phases.insert(index, phases),
+            Some(phases) if !phases.ratio.is_empty() => _ = self.ratios.insert(index, phases.ratio),
+            _ => {}
+        }
+        let (mut links, mut neighbours) =
+            (Vec::with_capacity(1 + children), Vec::with_capacity(1 + children));
+        links.extend(parent.map(|parent| (parent, self.links[parent].len())));
+        neighbours.extend(spec.feed.map(|(parent, _)| parent));
+        self.links.push(links);
         self.depths.push(parent.map_or(0, |parent| self.depths[parent] + 1));
         if let Some(parent) = parent {
             self.links[parent].push((index, 0));
@@ -155,11 +168,11 @@ impl Network {
         self.sites.push(Site {
             bus: spec.bus,
             line: spec.feed.map(|(_, line)| line),
-            neighbours: spec.feed.iter().map(|&(parent, _)| parent).collect(),
+            neighbours,
             v_min_pu: spec.v_min_pu,
             v_max_pu: spec.v_max_pu,
             softness: spec.softness,
-            devices,
+            devices: std::mem::take(&mut spec.devices),
             wiring: wiring.map(Box::new),
             jumps: spec.jumps.clone(),
             registered_at: None,
@@ -228,7 +241,7 @@ impl Network {
 
     /// Whether any tree's buses have phases.
     pub fn is_unbalanced(&self) -> bool {
-        self.trees.iter().any(|tree| self.phase_specs[tree.buses.start].is_some())
+        !self.source_phases.is_empty()
     }
 
     /// Whether any device is in [`ControlMode::Curve`].
@@ -293,7 +306,8 @@ impl Network {
     }
 
     pub(crate) fn spec(&self, bus: usize) -> BusSpec {
-        let (site, phases) = (&self.sites[bus], &self.phase_specs[bus]);
+        let (site, ratio) = (&self.sites[bus], self.ratios.get(&bus).cloned().unwrap_or_default());
+        let fed = site.wiring.as_ref().and_then(|wiring| PhaseSpec::of_fed(wiring, ratio));
         BusSpec {
             bus: site.bus,
             feed: site.line.map(|line| (site.neighbours[0], line)),
@@ -301,7 +315,7 @@ impl Network {
             v_max_pu: site.v_max_pu,
             softness: site.softness,
             devices: site.devices.clone(),
-            phases: phases.clone(),
+            phases: fed.or_else(|| self.source_phases.get(&bus).cloned()),
             jumps: site.jumps.clone(),
             ends_corrections: site.is_uncorrected
                 && self.parent(bus).is_none_or(|parent| !self.sites[parent].is_uncorrected),

@@ -106,6 +106,21 @@ impl PhaseSpec {
         Ok(self.wiring(no_load, Some(branch)))
     }
 
+    /// The one that has given a bus its `wiring`, unless that is a source. The `ratio` is as the case wrote it.
+    pub(crate) fn of_fed(wiring: &Wiring, ratio: Vec<f64>) -> Option<Self> {
+        let branch = wiring.branch.as_ref()?;
+        Some(Self {
+            phases: wiring.phases.clone(),
+            impedance: branch.impedance.clone(),
+            ratio,
+            tap_side: branch.tap_side,
+            shunt: wiring.shunt.clone(),
+            angles_deg: Vec::new(),
+            connections: wiring.connections.clone(),
+            steppers: wiring.steppers.clone(),
+        })
+    }
+
     fn wiring(&self, no_load: Phasors, branch: Option<Branch>) -> Wiring {
         let Self { phases, shunt, connections, steppers, .. } = self.clone();
         Wiring {

@@ -1,6 +1,6 @@
 //! Bundles that have come back from a backup, so that the hosts are ahead of them.
 
-use crate::share::Shares;
+use crate::outline::Outlines;
 use crate::{Host, Request};
 use anyhow::{Result, bail};
 use feederwide_grid::Case;
@@ -8,19 +8,24 @@ use feederwide_model::{BusId, HostId};
 use std::collections::BTreeSet;
 
 /// Brings into the `listed` hosts and the `old` shares what has happened since they were written, as far as the hosts tell.
-pub(crate) fn catch_up(case: &Case, listed: &mut [Host], old: &mut Shares, request: &Request) -> Result<()> {
+pub(crate) fn catch_up(
+    case: &Case,
+    listed: &mut [Host],
+    old: &mut Outlines,
+    request: &Request,
+) -> Result<()> {
     let inquiry = &request.inquiry;
     let mut placed = BTreeSet::from_iter(listed.iter().flat_map(|host| host.buses.iter().copied()));
     for (number, share) in old.iter_mut() {
         let host = &mut listed[number.0 as usize];
         let (running, shard) = (inquiry.running.get(&host.address), inquiry.shard_revisions.get(number));
         // A change that could not ask has given the bundle a new revision, and left its shard the backup's.
-        let written = share.part.failover.as_ref().and_then(|plan| plan.revisions.get(number));
-        let newest = share.part.newest_revision();
+        let written = share.shard_revision.as_ref();
+        let newest = share.newest_revision;
         share.overtaken_by = (running > Some(&newest) || shard > written)
             .then(|| running.max(shard).map_or(newest, |&seen| seen.max(newest)));
         // The bundle may have been copied back from its host, and the roster not.
-        let mut own = share.part.own_buses();
+        let mut own = share.own_buses.clone();
         if share.overtaken_by.is_some() {
             share.timers.raise(inquiry.timers.get(&host.address).copied().unwrap_or_default());
             own.extend(inquiry.own_buses.get(&host.address).into_iter().flatten());

@@ -13,7 +13,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use feederwide_node::files::{self, PUBLIC, SECRET};
 use feederwide_node::mqtt::{Topic, password_of};
-use feederwide_node::{Bundle, Endpoint};
+use feederwide_node::{Bundle, Endpoint, Part};
 use ring::pbkdf2;
 use serde::{Deserialize, Serialize};
 use std::fs;
@@ -52,20 +52,20 @@ impl PublisherLogin {
     }
 }
 
-/// Writes all the broker's files into `dir`, and its certificate into every bundle.
-pub fn provision_broker(dir: &Path, address: &Endpoint, bundles: &[Bundle]) -> Result<()> {
+/// Writes all the broker's files into `dir`, and its certificate into the folders of the `bundles`.
+pub fn provision_broker(dir: &Path, address: &Endpoint, bundles: &[PathBuf]) -> Result<()> {
     fs::create_dir_all(dir).with_context(|| format!("making {}", dir.display()))?;
     let identity = rcgen::generate_simple_self_signed([address.bare_host().to_owned()])?;
     let certificate = identity.cert.pem();
-    for dir in bundles.iter().map(|bundle| bundle.dir.as_path()).chain([dir]) {
+    for dir in bundles.iter().map(PathBuf::as_path).chain([dir]) {
         files::write_text(&dir.join(BROKER_CERTIFICATE_FILE), &certificate, PUBLIC)?;
     }
     files::write_text(&dir.join("broker.key"), &identity.signing_key.serialize_pem(), SECRET)?;
-    let fleet = bundles.first().context("there are no hosts")?.part.fleet;
+    let fleet = Part::read(bundles.first().context("there are no hosts")?)?.fleet;
     files::write_text(&dir.join("mosquitto.conf"), &mosquitto_settings(address, fleet), PUBLIC)?;
     let login = PublisherLogin { address: address.to_string(), password: fresh_key().into() };
     files::write_json(&dir.join(LOGIN_FILE), &login, SECRET)?;
-    AccessList::of(&login, &Vec::from_iter(bundles.iter().map(|bundle| bundle.dir.clone())))?.write(dir)
+    AccessList::of(&login, bundles)?.write(dir)
 }
 
 /// Who may connect to the broker, and what each may do there.

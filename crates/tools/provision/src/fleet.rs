@@ -1,6 +1,7 @@
 //! A fleet's bundles in memory, just as `provision` and `change` would write them. Simulated hosts start from these.
 
-use crate::share::{Share, Shares};
+use crate::outline::survey;
+use crate::share::Share;
 use crate::update::config_like;
 use crate::{Division, Grouping, Host, Occasion, Settings};
 use anyhow::Result;
@@ -38,14 +39,17 @@ impl Fleet {
         grouping: Grouping,
         occasion: Occasion,
     ) -> Result<Vec<HostId>> {
-        let share =
-            |it: &Bundle| Share { timers: self.timers, ..Share::new(it.part.clone(), it.keys.clone()) };
-        let old: Shares = self.bundles.iter().map(|(&number, bundle)| (number, share(bundle))).collect();
+        let timers = self.timers;
+        let share = |it: &Bundle| Share { timers, ..Share::new(it.part.clone(), it.keys.clone()) };
+        let numbers = Vec::from_iter(self.bundles.keys().copied());
+        let (old, keys) = survey(case, &numbers, |number| Ok(share(&self.bundles[&number])))?;
         let division = Division::following(case, &self.hosts, &old, placed, grouping)?.at(occasion);
         let like = self.bundles.values().next().expect("a fleet has a host").config.clone();
-        let mut affected = Vec::new();
-        for (number, share) in division.shares(&old) {
-            if old.get(&number).is_none_or(|own| !own.is_same(&share)) {
+        let (settled, mut affected) = (division.settle(&old, keys), Vec::new());
+        for number in division.present() {
+            let own = self.bundles.get(&number).map(share);
+            let share = division.share_of(&settled, number, own.as_ref());
+            if own.is_none_or(|own| !own.is_same(&share)) {
                 let place = number.0 as usize;
                 let (config, token) = match self.bundles.remove(&number) {
                     Some(own) => (own.config, own.token),

@@ -1,7 +1,7 @@
 //! Where the nodes are.
 
 use anyhow::{Context, Result, ensure};
-use feederwide_model::BusId;
+use feederwide_model::{BusId, HostId};
 use feederwide_node::Endpoint;
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -118,6 +118,11 @@ fn zone_in(settings: &[&str]) -> Result<String> {
         "a zone's name has letters, digits, `-`, `_` and `.`, as in zone=north/mast-3"
     );
     Ok(zone.to_owned())
+}
+
+/// The numbers of those of these hosts that are not retired.
+pub(crate) fn present(hosts: &[Host]) -> Vec<HostId> {
+    (0..).map(HostId).zip(hosts).filter(|(_, host)| !host.is_retired()).map(|(number, _)| number).collect()
 }
 
 #[cfg(test)]

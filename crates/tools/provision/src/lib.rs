@@ -8,9 +8,11 @@ mod failover;
 mod fleet;
 mod hosts;
 mod inquiry;
+mod keys;
 mod moves;
 mod numbering;
 mod occasion;
+mod outline;
 mod partition;
 mod past;
 mod register;
@@ -51,14 +53,14 @@ use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::{BusId, Connection, DeviceId, Fingerprint, Forecast, HostId, Policy, Session, Site};
+use feederwide_model::{BusId, Connection, DeviceId, Fingerprint, Forecast, HostId, Policy, Session};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, FlowRow, HttpConfig, LinksConfig,
     NodeConfig, Row, Submission, UnitDriver,
 };
+use keys::FleetKeys;
+use outline::Outlines;
 use rayon::prelude::*;
-use share::Shares;
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -90,8 +92,8 @@ pub struct Settings {
 pub struct Division<'a> {
     case: &'a Case,
     hosts: Vec<Host>,
-    /// Those of the case, each with when the register last changed for it.
-    sites: Cow<'a, [Site]>,
+    /// By bus index, when the register last changed for it. Empty unless a change has a register.
+    dates: Vec<Option<u64>>,
     /// With a register, each host's `[devices]`.
     tables: BTreeMap<HostId, DevicesConfig>,
     /// By bus index.
@@ -114,8 +116,6 @@ pub struct Division<'a> {
     replaced: BTreeSet<DeviceId>,
     /// By bus index, for unbalanced buses: the first session with a load there, and its connection.
     first_loads: OnceLock<BTreeMap<usize, (Session, Connection)>>,
-    /// By bus index.
-    planning: OnceLock<BTreeMap<usize, feederwide_model::PlanningRows>>,
     occasion: Occasion,
 }
 
@@ -133,7 +133,7 @@ impl<'a> Division<'a> {
         host_of.iter().enumerate().for_each(|(bus, &host)| buses_of[host].push(bus));
         Ok(Self {
             case,
-            sites: case.sites().into(),
+            dates: Vec::new(),
             tables: BTreeMap::new(),
             hosts,
             trees: Fingerprint::of_hosted_trees(case.sites(), |bus| host_of[bus]),
@@ -146,7 +146,6 @@ impl<'a> Division<'a> {
             past: Past::default(),
             replaced: BTreeSet::new(),
             first_loads: OnceLock::new(),
-            planning: OnceLock::new(),
             occasion: Occasion::real(),
         })
     }
@@ -175,14 +174,22 @@ impl<'a> Division<'a> {
         Self { occasion, ..self }
     }
 
-    /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.
-    pub fn provision(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
-        let bundles = self.write_bundles(dir, settings)?;
+    /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`. Returns what it is to
+    /// `keep` of each, since all the bundles of a utility do not fit into memory.
+    pub fn provision<T: Send>(
+        &self,
+        dir: &Path,
+        settings: &Settings,
+        keep: impl Fn(Bundle) -> T + Sync,
+    ) -> Result<Vec<T>> {
+        let write = |(host, bundle): (usize, Bundle)| {
+            bundle.write()?;
+            self.write_forecasts(host, &bundle.dir)?;
+            Ok(keep(bundle))
+        };
+        let kept = self.each_bundle(dir, settings).enumerate().map(write).collect::<Result<_>>()?;
         self.write_roster(dir, |name| dir.join(name))?;
-        (0..bundles.len())
-            .into_par_iter()
-            .try_for_each(|host| self.write_forecasts(host, &bundles[host].dir))?;
-        Ok(bundles)
+        Ok(kept)
     }
 
     fn write_forecasts(&self, host: usize, dir: &Path) -> Result<()> {
@@ -200,16 +207,24 @@ impl<'a> Division<'a> {
     }
 
     fn bundles(&self, dir: &Path, settings: &Settings) -> Vec<Bundle> {
+        self.each_bundle(dir, settings).collect()
+    }
+
+    fn each_bundle(&self, dir: &Path, settings: &Settings) -> impl IndexedParallelIterator<Item = Bundle> {
         assert!(!self.hosts.iter().any(Host::is_retired), "a new fleet has a bundle for every host");
-        let mut bundles = Vec::new();
-        for (number, share) in self.shares(&Shares::new()) {
-            bundles.push(share.into_bundle(
+        let settled = self.settle(&Outlines::new(), FleetKeys::none(self.case));
+        self.hosts.par_iter().zip(&self.new_tokens).enumerate().map(move |(number, (host, token))| {
+            self.share_of(&settled, HostId(number as u32), None).into_bundle(
                 dir,
-                settings.config_of(&self.hosts[number.0 as usize]),
-                &self.new_tokens[number.0 as usize],
-            ));
-        }
-        bundles
+                settings.config_of(host),
+                token,
+            )
+        })
+    }
+
+    /// The numbers of the hosts that are not retired.
+    fn present(&self) -> Vec<HostId> {
+        hosts::present(&self.hosts)
     }
 
     /// The hosts, each naming all its own buses.
@@ -325,7 +340,7 @@ impl<'a> Division<'a> {
     /// How many of a host's own devices are clients of IEEE 2030.5, by the register.
     pub fn clients_of(&self, host: usize) -> usize {
         let Some(DevicesConfig::Sunspec(table)) = self.tables.get(&HostId(host as u32)) else { return 0 };
-        let own = self.buses_of[host].iter().flat_map(|&bus| &self.sites[bus].devices);
+        let own = self.buses_of[host].iter().flat_map(|&bus| &self.case.sites()[bus].devices);
         own.filter_map(|device| table.unit_of(device.id))
             .filter(|unit| unit.driver == UnitDriver::Csip)
             .count()

@@ -1,7 +1,7 @@
 //! The devices that have left a bus, or may have come from another. They may hold setpoints that only a former host knows of.
 
 use crate::Division;
-use crate::share::{Share, Shares};
+use crate::outline::{OldSite, Outline, Outlines};
 use feederwide_model::{BusId, DeviceId, Site, UnixTime};
 use feederwide_node::{DevicesConfig, Timers};
 use rayon::prelude::*;
@@ -41,12 +41,12 @@ impl Moves {
 
 impl Division<'_> {
     /// Those of the `old` shares, and those of `this` revision.
-    pub(crate) fn moves(&self, old: &Shares, this: u64) -> Moves {
+    pub(crate) fn moves(&self, old: &Outlines, this: u64) -> Moves {
         let mut moves = Moves::default();
-        for Share { part, .. } in old.values() {
-            moves.shrunk_at.extend(&part.shrunk_at);
-            moves.moved_in.extend(&part.moved_in);
-            moves.timers.extend(&part.earlier_timers);
+        for was in old.values() {
+            moves.shrunk_at.extend(&was.shrunk_at);
+            moves.moved_in.extend(&was.moved_in);
+            moves.timers.extend(&was.earlier_timers);
         }
         let now = self.occasion.now;
         self.note_losses(&mut moves, old, now);
@@ -56,19 +56,19 @@ impl Division<'_> {
     }
 
     /// A bus that is removed leaves its losses to the buses next to it, since nobody else would wait for the devices' timers.
-    fn note_losses(&self, moves: &mut Moves, old: &Shares, now: UnixTime) {
+    fn note_losses(&self, moves: &mut Moves, old: &Outlines, now: UnixTime) {
         for (bus, device) in self.lost(old) {
             moves.shrunk_at.insert(bus, now);
             moves.raise_timers(bus, self.past.timers_of(device));
         }
         // Nothing tells which devices these have been given since the backup, and may now lose.
         for share in old.values().filter(|share| share.overtaken_by.is_some()) {
-            for bus in share.part.home_buses() {
+            for &bus in &share.home_buses {
                 moves.shrunk_at.insert(bus, now);
                 moves.raise_timers(bus, share.timers);
             }
         }
-        let sites = old.values().flat_map(|share| &share.part.sites);
+        let sites = old.values().flat_map(|share| &share.sites).map(OldSite::site);
         let removed = sites.filter(|site| self.is_removed(site.bus)).map(|site| (site.bus, site));
         let removed = BTreeMap::from_iter(removed);
         let mut pending =
@@ -90,7 +90,7 @@ impl Division<'_> {
     /// A device may have got another number, or have been removed by an earlier change that is not installed yet. So any device
     /// counts as moved that is new to its bus, if another bus has lately lost one. In a fleet that replaces another, so does any
     /// that is new to its host, with revision 0.
-    fn note_arrivals(&self, moves: &mut Moves, old: &Shares, now: UnixTime, this: u64) {
+    fn note_arrivals(&self, moves: &mut Moves, old: &Outlines, now: UnixTime, this: u64) {
         for (bus, device) in self.case.network().devices() {
             if self.past.is_new_to(&self.hosts[self.host_of[*bus]].name, device.id) {
                 moves.moved_in.insert(device.id, 0);
@@ -103,7 +103,8 @@ impl Division<'_> {
         if losers.is_empty() {
             return;
         }
-        let known = BTreeSet::from_iter(old.values().flat_map(Share::sites).flat_map(placed_devices));
+        let mut known = BTreeSet::new();
+        known.extend(old.values().flat_map(Outline::all_sites).flat_map(placed_devices));
         let supplied = self.case.sites().iter().flat_map(placed_devices);
         let is_new =
             |placed: &(BusId, DeviceId)| !known.contains(placed) || self.replaced.contains(&placed.1);
@@ -113,7 +114,7 @@ impl Division<'_> {
     }
 
     /// A device that is out of reach as the register lowers the timers keeps the longer one, as if it came from another host.
-    fn note_lowered_timers(&self, moves: &mut Moves, old: &Shares, this: u64) {
+    fn note_lowered_timers(&self, moves: &mut Moves, old: &Outlines, this: u64) {
         let Some(DevicesConfig::Sunspec(table)) = self.tables.values().next() else { return };
         let revision = if old.is_empty() { 0 } else { this };
         let switched_out = self.case.unsupplied_devices().iter().map(|(&device, &bus)| (bus, device));
@@ -127,12 +128,12 @@ impl Division<'_> {
     }
 
     /// The devices that a bus has in the `old` shares, and that the case has lost or replaced, each with that bus.
-    pub(crate) fn lost(&self, old: &Shares) -> impl Iterator<Item = (BusId, DeviceId)> {
+    pub(crate) fn lost(&self, old: &Outlines) -> impl Iterator<Item = (BusId, DeviceId)> {
         let is_at = |bus: BusId, device: DeviceId| match self.case.network().bus_index(bus) {
             Some(bus) => self.case.sites()[bus].equipment().any(|id| id == device),
             None => !self.is_removed(bus) && self.case.unsupplied_devices().contains_key(&device),
         };
-        let placed = old.par_iter().flat_map_iter(|(_, share)| share.sites().flat_map(placed_devices));
+        let placed = old.par_iter().flat_map_iter(|(_, share)| share.all_sites().flat_map(placed_devices));
         placed
             .filter(|&(bus, device)| !is_at(bus, device) || self.replaced.contains(&device))
             .collect::<Vec<_>>()

@@ -37,7 +37,8 @@ impl Renumbered {
     /// Between the bundles in `dir`, with their `former` serial numbers, and a new `division` with these `names`.
     pub fn since(dir: &Path, former: &Serials, division: &Division, names: &Names) -> Result<Self> {
         let [devices, buses] = names.renumbered(&Numbering::read(dir, &[], None)?.names.unwrap_or_default());
-        let present = Serials::from_iter(division.tables.values().flat_map(serials_in));
+        let mut present = Serials::new();
+        present.extend(division.tables.values().flat_map(serials_in));
         let left = BTreeMap::from_iter(former.difference(&present).cloned());
         let moved = present.difference(former).filter_map(|(serial, is)| Some([*left.get(serial)?, *is]));
         let devices = devices.into_iter().map(DeviceId).chain(moved.flatten()).collect();

@@ -1,12 +1,12 @@
 //! What only a fleet's bundles can tell of its past, and so is carried over when it is changed or provisioned anew.
 
 use crate::numbering::{Serials, serials_in};
-use crate::share::last_by_bus;
+use crate::outline::{Outlines, last_sites};
 use crate::untimed::{Legacy, is_untimed_in};
 use anyhow::{Context, Result, ensure};
 use feederwide_grid::Case;
 use feederwide_model::{BusId, ControlMode, DeviceId, Site, UnixTime};
-use feederwide_node::{CONFIG_FILE, DevicesConfig, Part, SITES_FILE, Timers};
+use feederwide_node::{CONFIG_FILE, DevicesConfig, SITES_FILE, Timers};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,7 @@ use std::path::Path;
 #[derive(Clone, Debug, Default)]
 pub struct Past {
     /// The bus that first fed each bus. A meter that names no parent is on that line.
-    pub(crate) first_parents: BTreeMap<BusId, BusId>,
+    first_parents: BTreeMap<BusId, BusId>,
     /// The devices in each bundle of a fleet that is being replaced, by the name of its host.
     devices_on: BTreeMap<String, BTreeSet<DeviceId>>,
     /// Those that had been moved there. Their former hosts may not have got that change.
@@ -148,12 +148,14 @@ impl Past {
         Ok(())
     }
 
-    /// This, and that of these `parts`.
-    pub(crate) fn with<'a>(mut self, parts: impl Iterator<Item = &'a Part> + Clone) -> Self {
-        let sites = last_by_bus(parts.clone().flat_map(|part| &part.sites));
-        let first = parts.flat_map(|part| part.first_parents.clone()).collect();
-        self.note_parents(sites.into_iter().filter_map(|(bus, site)| Some((bus, parent_of(site)?))), &first);
-        self
+    /// Its first parents, and those of the `old` shares.
+    pub(crate) fn first_parents_with(&self, old: &Outlines) -> BTreeMap<BusId, BusId> {
+        let mut all = Self { first_parents: self.first_parents.clone(), ..Self::default() };
+        let first = old.values().flat_map(|was| was.first_parents.clone()).collect();
+        let present =
+            last_sites(old).into_iter().filter_map(|(bus, was)| Some((bus, parent_of(was.site())?)));
+        all.note_parents(present, &first);
+        all.first_parents
     }
 
     /// Whether a fleet is being replaced in which another host than this one may be driving this device.

@@ -1,7 +1,7 @@
 //! Giving a running fleet the groups that a new one would get, in the two steps that `regroup` shows to be safe.
 
+use crate::outline::Outlines;
 use crate::regroup::{joint, succeeding};
-use crate::share::Shares;
 use crate::{Host, Inquiry};
 use anyhow::{Context, Result, ensure};
 use feederwide_failover::Group;
@@ -25,8 +25,8 @@ pub enum Grouping {
 /// By home: the groups that the second step will bring.
 pub(crate) type NextGroups = BTreeMap<HostId, Group>;
 
-pub(crate) fn next_groups_in(old: &Shares) -> NextGroups {
-    let next = old.values().filter_map(|share| share.part.failover.as_ref()?.next_group.clone());
+pub(crate) fn next_groups_in(old: &Outlines) -> NextGroups {
+    let next = old.values().filter_map(|share| share.next_group.clone());
     next.map(|group| (group.home, group)).collect()
 }
 
@@ -50,11 +50,11 @@ pub(crate) fn finish(groups: &mut [Group], next: NextGroups) {
 }
 
 /// Each step is safe only beside the version before it.
-pub(crate) fn ensure_installed(listed: &[Host], old: &Shares, inquiry: &Inquiry) -> Result<()> {
+pub(crate) fn ensure_installed(listed: &[Host], old: &Outlines, inquiry: &Inquiry) -> Result<()> {
     let behind = old.iter().filter_map(|(number, share)| {
         let Host { name, address, .. } = &listed[number.0 as usize];
         let is_level =
-            share.overtaken_by.is_none() && inquiry.has_taken(name, address, share.part.newest_revision());
+            share.overtaken_by.is_none() && inquiry.has_taken(name, address, share.newest_revision);
         (!is_level).then_some(name.as_str())
     });
     let behind = Vec::from_iter(behind);
@@ -70,15 +70,11 @@ pub(crate) fn ensure_installed(listed: &[Host], old: &Shares, inquiry: &Inquiry)
 }
 
 /// Groups from a backup could grant a second lease beside those that the hosts have since been given.
-pub(crate) fn ensure_groups_are_newest(listed: &[Host], old: &Shares, inquiry: &Inquiry) -> Result<()> {
+pub(crate) fn ensure_groups_are_newest(listed: &[Host], old: &Outlines, inquiry: &Inquiry) -> Result<()> {
     for (number, share) in old {
         let Host { name, address, .. } = &listed[number.0 as usize];
         ensure!(
-            share
-                .part
-                .own_seating()
-                .zip(inquiry.seatings.get(address))
-                .is_none_or(|(own, &running)| own >= running),
+            share.own_seating.zip(inquiry.seatings.get(address)).is_none_or(|(own, &running)| own >= running),
             "{name} runs newer groups than these bundles have, as if they were from a backup. Copy the hosts' own bundles back \
              into this folder first"
         );

@@ -10,12 +10,12 @@
 //! | `retire` | new | |
 
 use super::{bundles_in, fresh_key};
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use feederwide_controller::{Key, LinkKeys};
 use feederwide_grid::transaction::Transaction;
-use feederwide_model::BusId;
+use feederwide_model::{BusId, HostId};
 use feederwide_node::{Bundle, Keyring, Keys, Part, files};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -41,8 +41,14 @@ pub struct Rotation {
     /// Which it is.
     pub step: RotationStep,
     dir: PathBuf,
-    keys: Vec<(PathBuf, Keys)>,
+    /// Each with the buses that it lists as unsupplied. Their keys are read one bundle at a time.
+    bundles: Vec<(PathBuf, BTreeSet<BusId>)>,
+    links: Pairs<BusId>,
+    hosts: Pairs<HostId>,
 }
+
+/// By the lower end and the higher: the keys after a step, and how many keyrings have the pair.
+struct Pairs<Id>(BTreeMap<(Id, Id), (LinkKeys, u32)>);
 
 impl Rotation {
     /// Writes nothing yet.
@@ -55,34 +61,38 @@ impl Rotation {
             "" if !progress.exists() => RotationStep::Offer,
             _ => bail!("{} must name the last step: `offer` or `switch`", progress.display()),
         };
-        let bundles = bundles_in(dir)?;
-        let mut keys = bundles.iter().map(|bundle| Keys::read(bundle)).collect::<Result<Vec<_>, _>>()?;
-        let step = if is_as_left(dir, &keys)? { next } else { RotationStep::Offer };
+        let folders = bundles_in(dir)?;
+        let step = if is_as_left(dir, &folders)? { next } else { RotationStep::Offer };
         // With standbys each end of a link is in several bundles, and the hosts' own keys show that none is missing.
         let mut has_standbys = false;
-        for (bundle, keys) in bundles.iter().zip(&mut keys) {
-            let Ok(part) = Part::read(bundle) else { continue };
+        let (mut bundles, mut links, mut hosts) =
+            (Vec::new(), Pairs(BTreeMap::new()), Pairs(BTreeMap::new()));
+        for bundle in folders {
+            let part = Part::read(&bundle).unwrap_or_default();
             has_standbys |= part.failover.is_some_and(|plan| plan.has_standbys());
-            // The other end of a former link is only in a bundle from before the change, which the rotation replaces.
-            keys.links
-                .values_mut()
-                .for_each(|links| links.retain(|other, _| !part.unsupplied.contains(other)));
-            keys.links.retain(|own, _| !part.unsupplied.contains(own));
+            let keys = supplied_keys(&bundle, &part.unsupplied)?;
+            links.note(&keys.links, step);
+            hosts.note(&keys.hosts, step);
+            bundles.push((bundle, part.unsupplied));
         }
-        if let Some((a, b)) = step.take(keys.iter_mut().map(|keys| &mut keys.links)).filter(|_| !has_standbys)
-        {
+        if let Some((a, b)) = links.odd().filter(|_| !has_standbys) {
             bail!("{} must hold exactly one bundle for each end of the link {a} to {b}", dir.display());
         }
-        if let Some((a, b)) = step.take(keys.iter_mut().map(|keys| &mut keys.hosts)) {
+        if let Some((a, b)) = hosts.odd() {
             bail!("{} must hold exactly one bundle for each of the hosts {a} and {b}", dir.display());
         }
-        Ok(Self { step, dir: dir.to_owned(), keys: bundles.into_iter().zip(keys).collect() })
+        Ok(Self { step, dir: dir.to_owned(), bundles, links, hosts })
     }
 
     /// Writes the keys, and notes the step.
     pub fn write(&self, transaction: &mut Transaction) -> Result<()> {
         let (dir, aside) = (&self.dir, transaction.aside(&self.dir)?);
-        for (bundle, keys) in &self.keys {
+        let mut digests = BTreeMap::new();
+        for (bundle, unsupplied) in &self.bundles {
+            let mut keys = supplied_keys(bundle, unsupplied)?;
+            let moved = self.links.move_on(&mut keys.links).and(self.hosts.move_on(&mut keys.hosts));
+            moved.with_context(|| format!("the keys of {} have been changed meanwhile", bundle.display()))?;
+            ends_in(&keys).for_each(|(end, keys)| _ = digests.entry(end).or_insert_with(|| digest_of(keys)));
             let next = aside.join(bundle.strip_prefix(dir)?);
             fs::create_dir(&next)?;
             keys.write(&next)?;
@@ -97,10 +107,16 @@ impl Rotation {
                 return Ok(present.try_for_each(|name| transaction.remove(dir, name))?);
             }
         }
-        let ends = BTreeMap::from_iter(self.keys.iter().flat_map(|(_, keys)| ends_in(keys)));
-        let digests = Vec::from_iter(ends.into_iter().map(|(end, keys)| (end, digest_of(keys))));
-        Ok(files::write_json(&aside.join(DIGESTS_FILE), &digests, files::SECRET)?)
+        Ok(files::write_json(&aside.join(DIGESTS_FILE), &Vec::from_iter(digests), files::SECRET)?)
     }
+}
+
+/// The other end of a former link is only in a bundle from before the change, which the rotation replaces.
+fn supplied_keys(bundle: &Path, unsupplied: &BTreeSet<BusId>) -> Result<Keys> {
+    let mut keys = Keys::read(bundle)?;
+    keys.links.values_mut().for_each(|links| links.retain(|other, _| !unsupplied.contains(other)));
+    keys.links.retain(|own, _| !unsupplied.contains(own));
+    Ok(keys)
 }
 
 /// Each end of each link, after its own bus and the other.
@@ -112,34 +128,51 @@ fn digest_of(keys: &LinkKeys) -> Key {
     keys.current.derive(&("rotation", keys.also_accepted.map(|key| key.0)))
 }
 
-/// Whether the last step that is noted in `dir` has made these `keys`. The note may come from a backup, and some keys from the
+/// Whether the last step that is noted in `dir` has made the keys of these `bundles`. The note may come from a backup, and some keys from the
 /// hosts. Links may have been added since, and an earlier release has noted no digests.
-fn is_as_left(dir: &Path, keys: &[Keys]) -> Result<bool> {
-    let (path, mut ends) = (dir.join(DIGESTS_FILE), keys.iter().flat_map(ends_in).peekable());
-    if !path.exists() {
-        return Ok(ends.peek().is_none() || ends.any(|(_, keys)| keys.also_accepted.is_some()));
+fn is_as_left(dir: &Path, bundles: &[PathBuf]) -> Result<bool> {
+    let path = dir.join(DIGESTS_FILE);
+    let noted = path.exists().then(|| files::read_json::<Vec<([BusId; 2], Key)>>(&path)).transpose()?;
+    let noted = noted.map(BTreeMap::from_iter);
+    let (mut has_links, mut is_under_way, mut is_as_noted) = (false, false, true);
+    for bundle in bundles {
+        for (end, keys) in ends_in(&Keys::read(bundle)?) {
+            has_links = true;
+            is_under_way |= keys.also_accepted.is_some();
+            is_as_noted &=
+                noted.as_ref().and_then(|all| all.get(&end)).is_none_or(|noted| *noted == digest_of(keys));
+        }
     }
-    let noted = BTreeMap::from_iter(files::read_json::<Vec<([BusId; 2], Key)>>(&path)?);
-    Ok(ends.all(|(end, keys)| noted.get(&end).is_none_or(|noted| *noted == digest_of(keys))))
+    Ok(if noted.is_some() { is_as_noted } else { !has_links || is_under_way })
+}
+
+impl<Id: Copy + Ord> Pairs<Id> {
+    /// Takes the `step` for each pair that no earlier keyring has had.
+    fn note(&mut self, ring: &Keyring<Id>, step: RotationStep) {
+        for (&own, others) in ring {
+            for (&other, &keys) in others {
+                self.0.entry((own.min(other), own.max(other))).or_insert_with(|| (step.of(keys), 0)).1 += 1;
+            }
+        }
+    }
+
+    /// One whose key is not in exactly two of the keyrings.
+    fn odd(&self) -> Option<(Id, Id)> {
+        self.0.iter().find(|(_, (_, ends))| *ends != 2).map(|(&pair, _)| pair)
+    }
+
+    /// Moves every key on, unless one of them has not been noted.
+    fn move_on(&self, ring: &mut Keyring<Id>) -> Option<()> {
+        for (&own, others) in ring {
+            for (&other, keys) in others {
+                *keys = self.0.get(&(own.min(other), own.max(other)))?.0;
+            }
+        }
+        Some(())
+    }
 }
 
 impl RotationStep {
-    /// Moves every key on. Returns a pair whose key is not in exactly two of the keyrings, if there is one.
-    fn take<'a, Id: Copy + Ord + 'a>(
-        self,
-        rings: impl Iterator<Item = &'a mut Keyring<Id>>,
-    ) -> Option<(Id, Id)> {
-        let mut pairs = BTreeMap::new();
-        for (&own, others) in rings.flatten() {
-            for (&other, keys) in others {
-                let (next, ends) =
-                    pairs.entry((own.min(other), own.max(other))).or_insert((self.of(*keys), 0));
-                (*keys, *ends) = (*next, *ends + 1);
-            }
-        }
-        pairs.into_iter().find(|(_, (_, ends))| *ends != 2).map(|(pair, _)| pair)
-    }
-
     fn of(self, keys: LinkKeys) -> LinkKeys {
         let LinkKeys { current, also_accepted } = keys;
         match self {

@@ -1,21 +1,19 @@
 //! Each host's part of the network, and its keys. A new fleet is the case in which there are no bundles yet.
-//!
-//! A link keeps its key unless it is new or is now fed from its other end. So two buses that disagree about which of
-//! them feeds the other cannot talk.
 
+use crate::Division;
+use crate::keys::{FleetKeys, keep_steps};
 use crate::moves::Moves;
+use crate::outline::{Outlines, last_sites};
 use crate::past::parent_of;
-use crate::{Division, Past};
 use anyhow::Result;
-use feederwide_controller::{Key, LinkKeys};
-use feederwide_model::{BusId, HostId, Site, UnixTime};
+use feederwide_grid::Case;
+use feederwide_model::{BusId, HostId, Site};
 use feederwide_node::{
-    Bundle, DevicesConfig, FormerLink, FormerSite, Keyring, Keys, NodeConfig, Part, Timers, implies_referrals,
+    Bundle, DevicesConfig, FormerLink, FormerSite, Keys, NodeConfig, Part, Timers, implies_referrals,
 };
 use rand::Rng;
-use rand::rngs::StdRng;
 use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 /// What a change can alter in a bundle.
@@ -26,14 +24,27 @@ pub(crate) struct Share {
     pub timers: Timers,
     /// The `[devices]` in its `node.toml`, if that can be read.
     pub written: Option<DevicesConfig>,
-    /// The revision of the bundle that its host runs, if that is newer. This share is then from a backup.
-    pub overtaken_by: Option<u64>,
     /// Whether its node takes a bus that has no referral to have one of 1.
     pub implies_referrals: bool,
 }
 
-/// By the numbers of the hosts that are not retired.
-pub(crate) type Shares = BTreeMap<HostId, Share>;
+/// What has been settled for the whole fleet. Each host's share follows from this, and from its own old one.
+pub(crate) struct Settled<'a> {
+    /// The revision of this change.
+    pub this: u64,
+    is_new_fleet: bool,
+    fleet: u32,
+    moves: Moves,
+    /// By home.
+    shard_revisions: Vec<u64>,
+    site_revisions: BTreeMap<BusId, u64>,
+    keepers: BTreeMap<BusId, HostId>,
+    first_parents: BTreeMap<BusId, BusId>,
+    keys: FleetKeys<'a>,
+    names_loads: bool,
+    /// By tree, whether it gets the planning rows.
+    is_planned: Vec<bool>,
+}
 
 impl Share {
     pub fn read(dir: &Path) -> Result<Self> {
@@ -52,14 +63,7 @@ impl Share {
     }
 
     pub fn new(part: Part, keys: Keys) -> Self {
-        Self {
-            part,
-            keys,
-            timers: Timers::default(),
-            written: None,
-            overtaken_by: None,
-            implies_referrals: true,
-        }
+        Self { part, keys, timers: Timers::default(), written: None, implies_referrals: true }
     }
 
     /// A new bundle, in the folder of its name in `dir`.
@@ -80,7 +84,7 @@ impl Share {
         sites.iter().map(|site| &site.bus).chain(peers.keys()).chain(unsupplied).copied().collect()
     }
 
-    /// Whether its host need not be given the `other`.
+    /// Whether the `other` tells its host nothing new.
     pub fn is_same(&self, other: &Self) -> bool {
         let has_table = other.part.registered.is_none() || self.written == other.part.registered;
         // The order of a bundle's buses follows the tree, so it can change where nothing else does.
@@ -90,118 +94,122 @@ impl Share {
             part.failover.iter_mut().flat_map(|plan| plan.shards.values_mut()).for_each(|buses| buses.sort());
             part
         };
-        has_table
-            && self.overtaken_by.is_none()
-            && self.keys == other.keys
-            && sorted(self.part.clone()) == sorted(other.part.clone())
+        has_table && self.keys == other.keys && sorted(self.part.clone()) == sorted(other.part.clone())
     }
 }
 
 impl Division<'_> {
-    /// The shares that follow the `old` ones.
-    pub(crate) fn shares(&self, old: &Shares) -> Shares {
+    /// For the fleet that follows the one with the `old` shares and these `keys`.
+    pub(crate) fn settle<'a>(&self, old: &Outlines, mut keys: FleetKeys<'a>) -> Settled<'a> {
         let this = self.next_revision(old);
         let mut generator = self.occasion.generator();
-        let Moves { shrunk_at, moved_in, timers } = self.moves(old, this);
-        let revisions =
-            Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this)));
-        let fleet =
-            old.values().next().map_or_else(|| generator.random::<u32>().max(1), |share| share.part.fleet);
-        let past = self.past.clone().with(old.values().map(|share| &share.part));
-        let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
-        let (keepers, first_parents) = (self.keepers(), self.first_parents(&past));
-        let parts: Vec<_> =
-            present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at))).collect();
-        let site_revisions = site_revisions(old, &self.sites, this);
-        let mut fleet_keys = FleetKeys::kept_from(old, generator);
-        fleet_keys.complete(&parts);
-        let names_loads = old.values().all(|share| share.part.loaded.is_some());
-        let share = |(host, mut part): (HostId, Part)| {
-            part.revision = if old.is_empty() { 0 } else { this };
-            part.loaded = names_loads.then(|| self.loaded_among(&self.runnable_on[host.0 as usize]));
-            let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
-            part.revisions = part.sites.iter().filter_map(altered).collect();
-            let is_kept = |bus: &BusId| keepers.get(bus) == Some(&host);
-            let unsupplied = || {
-                self.case
-                    .unsupplied_devices()
-                    .iter()
-                    .filter(|(_, bus)| is_kept(bus))
-                    .map(|(&device, _)| device)
-            };
-            let devices = part.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
-            for device in devices.chain(unsupplied()) {
-                part.moved_in.extend(moved_in.get_key_value(&device));
-            }
-            if let Some(legacy) = past.legacies.get(&self.hosts[host.0 as usize].name) {
-                legacy.pass_to(&mut part, self.case);
-            }
-            // Their former hosts may be no part of this fleet.
-            part.inherited_untimed.extend(unsupplied().filter(|id| past.untimed.contains(id)));
-            let buses =
-                part.sites.iter().map(|site| &site.bus).chain(keepers.keys().filter(|bus| is_kept(bus)));
-            part.earlier_timers.extend(buses.filter_map(|bus| timers.get_key_value(bus)));
-            part.shrunk_at.extend(shrunk_at.iter().filter(|(bus, _)| is_kept(bus)));
-            let first_of = |bus: BusId| Some((bus, *first_parents.get(&bus)?));
-            let refed = part
-                .sites
-                .iter()
-                .filter_map(|site| first_of(site.bus).filter(|&(_, first)| parent_of(site) != Some(first)));
-            let kept = keepers.keys().copied().filter(is_kept).filter_map(first_of);
-            part.first_parents = refed.chain(kept).collect();
-            let known = old.get(&host).map(Share::known_buses).unwrap_or_default();
-            // A removed bus's devices must let go as well, however late its own host hears of the change.
-            let was_unsupplied = |bus| old.get(&host).is_some_and(|old| old.part.unsupplied.contains(&bus));
-            let is_unsupplied = |&bus: &BusId| {
-                self.case.unsupplied().contains(&bus)
-                    || (self.is_removed(bus) && (shrunk_at.contains_key(&bus) || was_unsupplied(bus)))
-            };
-            part.unsupplied = known.into_iter().filter(is_unsupplied).collect();
-            let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
-            let mut keys = Keys { links, ..Keys::default() };
-            if let Some(old) = old.get(&host) {
-                if !old.implies_referrals {
-                    // Its node would allow for any referral between 1 and the middle of the band.
-                    for site in part.sites.iter().filter(|site| site.line.is_some() && !is_centred(site)) {
-                        part.referrals.entry(site.bus).or_insert(1.0);
-                    }
-                }
-                part.former_sites = self.former_sites(&old.part);
-                part.former_links = self.former_links(&old.part, &part.unsupplied);
-                // New groups take a shard's past from its former standbys.
-                let can_run = |home: HostId| {
-                    self.groups
-                        .get(home.0 as usize)
-                        .is_none_or(|it| !it.has_standbys() || it.rank_of(host).is_some())
-                };
-                part.former_sites.retain(|former| can_run(former.home));
-                part.former_links.retain(|former| can_run(former.home));
-                for FormerLink { parent, child, .. } in &part.former_links {
-                    if let Some(&key) = old.keys.links.get(parent).and_then(|links| links.get(child)) {
-                        keys.links.entry(*parent).or_default().insert(*child, key);
-                    }
-                }
-            }
-            if let Some(plan) = part.failover.as_mut() {
-                if plan.has_standbys() {
-                    let counted = plan.shards.keys().map(|&home| (home, revisions[home.0 as usize]));
-                    plan.revisions = counted.filter(|&(_, revision)| revision > 0).collect();
-                }
-                let shared = plan.peers().into_iter().map(|peer| (peer, fleet_keys.of_hosts(host, peer)));
-                keys.hosts.insert(host, shared.collect());
-            }
-            if let Some(old) = old.get(&host) {
-                keep_steps(&mut keys.links, &old.keys.links);
-                keep_steps(&mut keys.hosts, &old.keys.hosts);
-            }
-            (host, Share::new(part, keys))
+        let fleet = old.values().next().map_or_else(|| generator.random::<u32>().max(1), |was| was.fleet);
+        let needs = |host: HostId| {
+            let peers = self.failover_plan(host.0 as usize).map(|plan| plan.peers()).unwrap_or_default();
+            (host, &self.runnable_on[host.0 as usize][..], peers)
         };
-        parts.into_par_iter().map(share).collect()
+        keys.complete(self.present().into_par_iter().map(needs).collect::<Vec<_>>().into_iter(), generator);
+        Settled {
+            this,
+            is_new_fleet: old.is_empty(),
+            fleet,
+            moves: self.moves(old, this),
+            shard_revisions: (0..self.groups.len())
+                .map(|home| self.shard_revision(old, home, this))
+                .collect(),
+            site_revisions: self.site_revisions(old, this),
+            keepers: self.keepers(),
+            first_parents: self.first_parents(&self.past.first_parents_with(old)),
+            keys,
+            names_loads: old.values().all(|was| was.names_loads),
+            is_planned: self.case.planned_trees(),
+        }
     }
 
-    /// Those of the `past`, and of new buses without supply. New buses in the place of a line leave its meter on the feed.
-    fn first_parents(&self, past: &Past) -> BTreeMap<BusId, BusId> {
-        let (mut all, known) = (self.case.unsupplied_parents().clone(), &past.first_parents);
+    /// The share of a `host` that follows its `old` one.
+    pub(crate) fn share_of(&self, settled: &Settled, host: HostId, old: Option<&Share>) -> Share {
+        let Settled { moves, site_revisions, keepers, first_parents, keys: fleet_keys, names_loads, .. } =
+            settled;
+        let Moves { shrunk_at, moved_in, timers } = moves;
+        let mut part = self.part_of(host.0 as usize, settled);
+        part.loaded = names_loads.then(|| self.loaded_among(&self.runnable_on[host.0 as usize]));
+        let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
+        part.revisions = part.sites.iter().filter_map(altered).collect();
+        let is_kept = |bus: &BusId| keepers.get(bus) == Some(&host);
+        let unsupplied = || {
+            self.case.unsupplied_devices().iter().filter(|(_, bus)| is_kept(bus)).map(|(&device, _)| device)
+        };
+        let devices = part.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
+        for device in devices.chain(unsupplied()) {
+            part.moved_in.extend(moved_in.get_key_value(&device));
+        }
+        if let Some(legacy) = self.past.legacies.get(&self.hosts[host.0 as usize].name) {
+            legacy.pass_to(&mut part, self.case);
+        }
+        // Their former hosts may be no part of this fleet.
+        part.inherited_untimed.extend(unsupplied().filter(|id| self.past.untimed.contains(id)));
+        let buses = part.sites.iter().map(|site| &site.bus).chain(keepers.keys().filter(|bus| is_kept(bus)));
+        part.earlier_timers.extend(buses.filter_map(|bus| timers.get_key_value(bus)));
+        part.shrunk_at.extend(shrunk_at.iter().filter(|(bus, _)| is_kept(bus)));
+        let first_of = |bus: BusId| Some((bus, *first_parents.get(&bus)?));
+        let refed = part
+            .sites
+            .iter()
+            .filter_map(|site| first_of(site.bus).filter(|&(_, first)| parent_of(site) != Some(first)));
+        let kept = keepers.keys().copied().filter(is_kept).filter_map(first_of);
+        part.first_parents = refed.chain(kept).collect();
+        let known = old.map(Share::known_buses).unwrap_or_default();
+        // A removed bus's devices must let go as well, however late its own host hears of the change.
+        let was_unsupplied = |bus| old.is_some_and(|old| old.part.unsupplied.contains(&bus));
+        let is_unsupplied = |&bus: &BusId| {
+            self.case.unsupplied().contains(&bus)
+                || (self.is_removed(bus) && (shrunk_at.contains_key(&bus) || was_unsupplied(bus)))
+        };
+        part.unsupplied = known.into_iter().filter(is_unsupplied).collect();
+        let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
+        let mut keys = Keys { links, ..Keys::default() };
+        if let Some(old) = old {
+            if !old.implies_referrals {
+                // Its node would allow for any referral between 1 and the middle of the band.
+                for site in part.sites.iter().filter(|site| site.line.is_some() && !is_centred(site)) {
+                    part.referrals.entry(site.bus).or_insert(1.0);
+                }
+            }
+            part.former_sites = former_sites(self.case, &old.part);
+            part.former_links = self.former_links(&old.part, &part.unsupplied);
+            // New groups take a shard's past from its former standbys.
+            let can_run = |home: HostId| {
+                self.groups
+                    .get(home.0 as usize)
+                    .is_none_or(|it| !it.has_standbys() || it.rank_of(host).is_some())
+            };
+            part.former_sites.retain(|former| can_run(former.home));
+            part.former_links.retain(|former| can_run(former.home));
+            for FormerLink { parent, child, .. } in &part.former_links {
+                if let Some(&key) = old.keys.links.get(parent).and_then(|links| links.get(child)) {
+                    keys.links.entry(*parent).or_default().insert(*child, key);
+                }
+            }
+        }
+        if let Some(plan) = part.failover.as_mut() {
+            if plan.has_standbys() {
+                let counted =
+                    plan.shards.keys().map(|&home| (home, settled.shard_revisions[home.0 as usize]));
+                plan.revisions = counted.filter(|&(_, revision)| revision > 0).collect();
+            }
+            let shared = plan.peers().into_iter().map(|peer| (peer, fleet_keys.of_hosts(host, peer)));
+            keys.hosts.insert(host, shared.collect());
+        }
+        if let Some(old) = old {
+            keep_steps(&mut keys.links, &old.keys.links);
+            keep_steps(&mut keys.hosts, &old.keys.hosts);
+        }
+        Share::new(part, keys)
+    }
+
+    /// Those that are `known`, and of new buses without supply. New buses in the place of a line leave its meter on the feed.
+    fn first_parents(&self, known: &BTreeMap<BusId, BusId>) -> BTreeMap<BusId, BusId> {
+        let mut all = self.case.unsupplied_parents().clone();
         let parent = |bus: &BusId| parent_of(&self.case.sites()[self.case.network().bus_index(*bus)?]);
         for (&bus, &first) in known {
             let mut way = std::iter::successors(parent(&bus), parent);
@@ -227,25 +235,24 @@ impl Division<'_> {
         unsupplied.iter().map(|&bus| (bus, first)).chain(own).collect()
     }
 
-    fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>) -> Part {
-        let (sites, buses) = (&self.sites, &self.runnable_on[host]);
+    fn part_of(&self, host: usize, settled: &Settled) -> Part {
+        let (sites, buses) = (self.case.sites(), &self.runnable_on[host]);
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
         let peers = foreign.map(|other| (sites[other].bus, self.hosts[self.host_of[other]].address.clone()));
-        let own = buses.iter().map(|&bus| sites[bus].clone());
-        let shrunk_at = buses.iter().filter_map(|&bus| shrunk_at.get_key_value(&sites[bus].bus));
+        let shrunk_at =
+            buses.iter().filter_map(|&bus| settled.moves.shrunk_at.get_key_value(&sites[bus].bus));
         let shrunk_at = shrunk_at.map(|(&bus, &at)| (bus, at)).collect();
-        let planning = self.planning.get_or_init(|| self.case.planning_rows());
+        let planned = buses.iter().filter(|&&bus| settled.is_planned[self.case.network().tree_of(bus)]);
         Part {
-            fleet,
-            revision: 0,
+            fleet: settled.fleet,
+            revision: if settled.is_new_fleet { 0 } else { settled.this },
             differs_in: self.case.differs_in().map(str::to_owned),
             registered: self.tables.get(&HostId(host as u32)).cloned(),
-            referrals: own
-                .clone()
-                .filter_map(|site| Some((site.bus, self.case.referral(site.bus)?)))
+            referrals: (buses.iter())
+                .filter_map(|&bus| Some((sites[bus].bus, self.case.referral(sites[bus].bus)?)))
                 .collect(),
-            sites: own.collect(),
+            sites: buses.iter().map(|&bus| self.site(bus)).collect(),
             revisions: BTreeMap::new(),
             first_parents: BTreeMap::new(),
             peers: peers.collect(),
@@ -257,8 +264,8 @@ impl Division<'_> {
             moved_in: BTreeMap::new(),
             earlier_timers: BTreeMap::new(),
             batteries: self.batteries_at(buses),
-            planning: (buses.iter())
-                .filter_map(|&bus| Some((sites[bus].bus, planning.get(&bus)?.clone())))
+            planning: planned
+                .filter_map(|&bus| Some((sites[bus].bus, self.case.planning_rows_at(bus)?)))
                 .collect(),
             loaded: None,
             handed_back_at: BTreeMap::new(),
@@ -267,17 +274,13 @@ impl Division<'_> {
         }
     }
 
-    /// The sites of an `old` part that are now switched out, and still have devices. Those of a removed one may be in other hands.
-    pub(crate) fn former_sites(&self, old: &Part) -> Vec<FormerSite> {
-        let (shard_of, unsupplied) = (old.shard_of(), self.case.unsupplied());
-        let former = |site: &Site| Some(FormerSite { site: site.clone(), home: *shard_of.get(&site.bus)? });
-        let newly = old.sites.iter().filter(|site| unsupplied.contains(&site.bus)).filter_map(former);
-        let mut sites = Vec::from_iter(old.former_sites.iter().cloned().chain(newly));
-        sites.retain_mut(|FormerSite { site, .. }| {
-            site.devices.retain(|device| self.case.unsupplied_devices().contains_key(&device.id));
-            unsupplied.contains(&site.bus) && !site.devices.is_empty()
-        });
-        sites
+    /// The site of the bus with this index, as its hosts get it.
+    pub(crate) fn site(&self, bus: usize) -> Site {
+        Site { registered_at: self.date_of(bus), ..self.case.sites()[bus].clone() }
+    }
+
+    fn date_of(&self, bus: usize) -> Option<u64> {
+        self.dates.get(bus).copied().flatten()
     }
 
     /// The links from the shards of an `old` part to children in other shards that are now `unsupplied`.
@@ -315,21 +318,37 @@ impl Division<'_> {
     }
 
     /// The revision that the home of a shard has for it now, or `this` one if any of the shard's buses differs.
-    fn shard_revision(&self, old: &Shares, home: usize, this: u64) -> u64 {
-        let Some(Share { part, overtaken_by, .. }) = old.get(&HostId(home as u32)) else { return 0 };
-        let revision = part.failover.as_ref().and_then(|plan| plan.revisions.get(&plan.host).copied());
-        let (before, now) = (part.home_buses().len(), &self.buses_of[home]);
-        let known = BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, site)));
-        let is_known = |site: &Site| known.get(&site.bus) == Some(&site);
-        let is_same = before == now.len() && now.iter().all(|&bus| is_known(&self.sites[bus]));
-        if is_same && overtaken_by.is_none() { revision.unwrap_or(0) } else { this }
+    fn shard_revision(&self, old: &Outlines, home: usize, this: u64) -> u64 {
+        let Some(was) = old.get(&HostId(home as u32)) else { return 0 };
+        let (known, now) =
+            (BTreeMap::from_iter(was.sites.iter().map(|it| (it.site().bus, it))), &self.buses_of[home]);
+        let is_known = |&bus: &usize| {
+            known.get(&self.case.sites()[bus].bus).is_some_and(|was| was.is_unaltered(self.date_of(bus)))
+        };
+        let is_same = was.home_buses.len() == now.len() && now.iter().all(is_known);
+        if is_same && was.overtaken_by.is_none() { was.shard_revision.unwrap_or(0) } else { this }
+    }
+
+    /// The revision of each site that has ever been altered. Those that are altered now get `this` one.
+    pub(crate) fn site_revisions(&self, old: &Outlines, this: u64) -> BTreeMap<BusId, u64> {
+        let (before, mut revisions) = (last_sites(old), BTreeMap::new());
+        old.values().for_each(|was| revisions.extend(&was.revisions));
+        // Nothing tells what the changes since a backup did to these.
+        let overtaken = old.values().filter(|was| was.overtaken_by.is_some());
+        let unknown = BTreeSet::from_iter(overtaken.flat_map(|was| &was.home_buses));
+        let is_altered = |&(at, site): &(usize, &Site)| {
+            !before.get(&site.bus).is_some_and(|was| was.is_unaltered(self.date_of(at)))
+                || unknown.contains(&site.bus)
+        };
+        let altered = self.case.sites().iter().enumerate().filter(|it| !old.is_empty() && is_altered(it));
+        revisions.extend(altered.map(|(_, site)| (site.bus, this)));
+        revisions
     }
 
     /// The time in Unix milliseconds, unless the `old` shares or their hosts have a later one. A mere count would repeat itself
     /// if they were from a backup.
-    pub(crate) fn next_revision(&self, old: &Shares) -> u64 {
-        let used =
-            old.values().map(|share| share.overtaken_by.unwrap_or_else(|| share.part.newest_revision()));
+    pub(crate) fn next_revision(&self, old: &Outlines) -> u64 {
+        let used = old.values().map(|was| was.overtaken_by.unwrap_or(was.newest_revision));
         used.map(|last| last.saturating_add(1)).fold(self.occasion.unix_ms(), u64::max)
     }
 }
@@ -338,105 +357,15 @@ fn is_centred(site: &Site) -> bool {
     site.jumps.is_none() && (site.v_min_pu + site.v_max_pu - 2.0).abs() < 1e-9
 }
 
-/// The last of these sites for each bus. With standbys, a fleet has four of each.
-pub(crate) fn last_by_bus<'a>(sites: impl Iterator<Item = &'a Site>) -> BTreeMap<BusId, &'a Site> {
-    let mut all = Vec::from_iter(sites.map(|site| (site.bus, site)));
-    all.par_sort_by_key(|&(bus, _)| bus);
-    all.chunk_by(|a, b| a.0 == b.0).filter_map(|copies| copies.last().copied()).collect()
-}
-
-/// The revision of each of the `sites` that has ever been altered. Those that are altered now get `this` one.
-pub(crate) fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u64> {
-    let parts = || old.values().map(|share| &share.part);
-    let before = last_by_bus(parts().flat_map(|part| &part.sites));
-    let mut revisions: BTreeMap<_, _> = parts().flat_map(|part| part.revisions.clone()).collect();
-    // Nothing tells what the changes since a backup did to these.
-    let overtaken = old.values().filter(|share| share.overtaken_by.is_some());
-    let unknown = BTreeSet::from_iter(overtaken.flat_map(|share| share.part.home_buses()));
-    let is_altered = |site: &&Site| before.get(&site.bus) != Some(site) || unknown.contains(&site.bus);
-    let altered = sites.par_iter().filter(|site| !old.is_empty() && is_altered(site));
-    revisions.par_extend(altered.map(|site| (site.bus, this)));
-    revisions
-}
-
-/// The keys of a whole fleet.
-struct FleetKeys<'a> {
-    generator: StdRng,
-    /// Sorted by parent and child. A link whose ends do not understand each other has none.
-    kept: Vec<([BusId; 2], &'a LinkKeys)>,
-    made: HashMap<[BusId; 2], LinkKeys>,
-    /// By the lower number and the higher.
-    hosts: HashMap<[HostId; 2], LinkKeys>,
-}
-
-impl<'a> FleetKeys<'a> {
-    fn kept_from(old: &'a Shares, generator: StdRng) -> Self {
-        let ends_in = |(_, Share { part, keys, .. }): (_, &'a Share)| {
-            part.sites.iter().flat_map(|site| {
-                let own = keys.links.get(&site.bus);
-                links_of(site).map(move |(other, link)| (link, own.and_then(|links| links.get(&other))))
-            })
-        };
-        let mut ends: Vec<_> = old.par_iter().flat_map_iter(ends_in).collect();
-        ends.par_sort_unstable_by_key(|&(link, _)| link);
-        let agreed = ends.par_chunk_by(|a, b| a.0 == b.0).filter(|ends| {
-            ends.iter().all(|a| ends.iter().all(|b| a.1.zip(b.1).is_some_and(|(a, b)| a.accepts(b))))
-        });
-        let kept = agreed.filter_map(|ends| Some((ends[0].0, ends[0].1?))).collect();
-        let mut hosts = HashMap::new();
-        for (&host, share) in old {
-            for (&other, &key) in share.keys.hosts.get(&host).into_iter().flatten() {
-                hosts.entry([host.min(other), host.max(other)]).or_insert(key);
-            }
-        }
-        Self { generator, kept, made: HashMap::new(), hosts }
-    }
-
-    /// Makes those that these `parts` need and lack, in an order that a seed repeats.
-    fn complete(&mut self, parts: &[(HostId, Part)]) {
-        let lacking = |(_, part): &(HostId, Part)| {
-            let links = part.sites.iter().flat_map(links_of).map(|(_, link)| link);
-            Vec::from_iter(links.filter(|&link| self.of_link(link).is_none()))
-        };
-        let lacking: Vec<_> = parts.par_iter().map(lacking).collect();
-        let mut fresh = || Key(self.generator.random()).into();
-        for (&(host, ref part), links) in parts.iter().zip(lacking) {
-            links.into_iter().for_each(|link| _ = self.made.entry(link).or_insert_with(&mut fresh));
-            for peer in part.failover.iter().flat_map(|plan| plan.peers()) {
-                self.hosts.entry([host.min(peer), host.max(peer)]).or_insert_with(&mut fresh);
-            }
-        }
-    }
-
-    fn of_link(&self, link: [BusId; 2]) -> Option<&LinkKeys> {
-        let kept = self.kept.binary_search_by_key(&link, |&(link, _)| link).map(|at| self.kept[at].1);
-        kept.ok().or_else(|| self.made.get(&link))
-    }
-
-    fn of_site(&self, site: &Site) -> BTreeMap<BusId, LinkKeys> {
-        links_of(site)
-            .map(|(other, link)| (other, *self.of_link(link).expect("the keys are complete")))
-            .collect()
-    }
-
-    fn of_hosts(&self, a: HostId, b: HostId) -> LinkKeys {
-        self.hosts[&[a.min(b), a.max(b)]]
-    }
-}
-
-/// Leaves a host at its `own` step of a rotation. The keys do not show which of two steps is the later, and no node goes back.
-fn keep_steps<Id: Ord>(fleets: &mut Keyring<Id>, own: &Keyring<Id>) {
-    for (end, others) in fleets {
-        for (other, keys) in others {
-            let own = own.get(end).and_then(|others| others.get(other));
-            *keys = *own.filter(|own| own.accepts(keys) && keys.accepts(own)).unwrap_or(keys);
-        }
-    }
-}
-
-/// Each neighbour of a site, with the parent and the child of their link.
-fn links_of(site: &Site) -> impl Iterator<Item = (BusId, [BusId; 2])> {
-    site.neighbours.iter().enumerate().map(|(port, &other)| {
-        (other, if site.parent_port() == Some(port) { [other, site.bus] } else { [site.bus, other] })
-    })
+/// The sites of an `old` part that are now switched out, and still have devices. Those of a removed one may be in other hands.
+pub(crate) fn former_sites(case: &Case, old: &Part) -> Vec<FormerSite> {
+    let (shard_of, unsupplied) = (old.shard_of(), case.unsupplied());
+    let former = |site: &Site| Some(FormerSite { site: site.clone(), home: *shard_of.get(&site.bus)? });
+    let newly = old.sites.iter().filter(|site| unsupplied.contains(&site.bus)).filter_map(former);
+    let mut sites = Vec::from_iter(old.former_sites.iter().cloned().chain(newly));
+    sites.retain_mut(|FormerSite { site, .. }| {
+        site.devices.retain(|device| case.unsupplied_devices().contains_key(&device.id));
+        unsupplied.contains(&site.bus) && !site.devices.is_empty()
+    });
+    sites
 }

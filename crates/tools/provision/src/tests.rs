@@ -14,7 +14,7 @@ fn case() -> Case {
 fn provision(dir: &Path) -> Vec<Bundle> {
     let case = case();
     let division = Division::new(&case, Host::parse_list("ash\nelm\noak").unwrap()).unwrap();
-    let written = division.provision(dir, &Settings::default()).unwrap();
+    let written = division.provision(dir, &Settings::default(), |bundle| bundle).unwrap();
     written.iter().map(|bundle| Bundle::read(&bundle.dir).unwrap()).collect()
 }
 
@@ -238,7 +238,7 @@ impl Chain {
     fn provision(&self, name: &str, past: Past) {
         let (case, hosts) = (self.case(), Host::parse_list("ash\nelm").unwrap());
         let division = Division::new(&case, hosts).unwrap().after(past);
-        division.provision(&self.path(name), &Settings::default()).unwrap();
+        division.provision(&self.path(name), &Settings::default(), drop).unwrap();
     }
 
     fn provision_anew(&self) {
@@ -399,7 +399,7 @@ fn a_new_fleet_notes_the_devices_that_have_come_from_another_host() {
         let (case, past) = (chain.case(), Past::read(&chain.path("bundles")).unwrap().unwrap());
         fs::remove_dir_all(chain.path("bundles")).unwrap();
         let division = Division::new(&case, Host::parse_list(listed).unwrap()).unwrap().after(past);
-        division.provision(&chain.path("bundles"), &Settings::default()).unwrap();
+        division.provision(&chain.path("bundles"), &Settings::default(), drop).unwrap();
         assert_eq!(Vec::from_iter(chain.change().into_iter().flat_map(|part| part.moved_in)), moved);
         assert_eq!(chain.earlier_timers(), [(4, 180)][..moved.len()]);
     }
@@ -438,7 +438,7 @@ fn buses_that_are_removed_with_a_device_are_released_and_told_like_a_section_wit
         fs::remove_dir_all(chain.path("bundles")).unwrap();
         Division::new(&case, listed)
             .unwrap()
-            .provision(&chain.path("bundles"), &Settings::default())
+            .provision(&chain.path("bundles"), &Settings::default(), drop)
             .unwrap();
         chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
         fs::remove_file(chain.path("case/switches.csv")).unwrap();
@@ -550,7 +550,7 @@ fn without_the_old_bundles_any_device_may_come_from_another_host() {
 fn bundles_from_a_backup_use_no_revision_again() {
     let (dir, case) = (tempfile::tempdir().unwrap(), case());
     let division = Division::new(&case, Host::on_loopback(5, 0, 1)).unwrap().with_standbys().unwrap();
-    let bundles = division.provision(dir.path(), &Settings::default()).unwrap();
+    let bundles = division.provision(dir.path(), &Settings::default(), |bundle| bundle).unwrap();
     let host = &bundles[0];
     let [first, second] = [0, 1].map(|place| {
         let bus = host.part.home_buses()[place];

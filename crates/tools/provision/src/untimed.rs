@@ -1,45 +1,60 @@
 //! Telling hosts which devices without a revert timer they may forget. A node refuses to forget one under a setpoint.
 
 use crate::Request;
-use crate::share::{Share, Shares};
+use crate::outline::Outlines;
+use crate::share::Share;
 use feederwide_grid::Case;
 use feederwide_model::{DeviceId, UnixTime};
 use feederwide_node::{DevicesConfig, Part};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Notes in the `new` shares those that leave with `this` change. Returns those that must have been handed back for it.
-pub(crate) fn note_leaving(
-    case: &Case,
-    Request { removed, released, .. }: &Request,
-    old: &Shares,
-    new: &mut Shares,
-    this: u64,
-) -> BTreeSet<DeviceId> {
-    let known = BTreeSet::from_iter(old.values().flat_map(|share| share.part.untimed_devices()));
-    let leaves = |id: &DeviceId| removed.contains(id) || !is_untimed_in(case, *id);
-    let unregistered = new.iter().filter_map(|(host, share)| Some(unregistered(old.get(host)?, &share.part)));
-    let leaving = BTreeSet::from_iter(known.iter().copied().filter(leaves).chain(unregistered.flatten()));
-    let now = UnixTime::from_micros((this as i64).saturating_mul(1000));
-    for (host, share) in new {
-        let (Some(was), part) = (old.get(host).map(|share| &share.part), &mut share.part) else { continue };
+/// Those that leave with a change.
+pub(crate) struct Leaving {
+    devices: BTreeSet<DeviceId>,
+    released: BTreeSet<DeviceId>,
+    now: UnixTime,
+}
+
+impl Leaving {
+    /// With `this` change, which leaves these devices [`unregistered`].
+    pub fn new(
+        case: &Case,
+        Request { removed, released, .. }: &Request,
+        old: &Outlines,
+        unregistered: Vec<DeviceId>,
+        this: u64,
+    ) -> Self {
+        let known = old.values().flat_map(|was| was.untimed_devices.iter().copied());
+        let leaves = |id: &DeviceId| removed.contains(id) || !is_untimed_in(case, *id);
+        let now = UnixTime::from_micros((this as i64).saturating_mul(1000));
+        Self { devices: known.filter(leaves).chain(unregistered).collect(), released: released.clone(), now }
+    }
+
+    /// Those that must have been handed back for it.
+    pub fn to_hand_back(&self) -> BTreeSet<DeviceId> {
+        &self.devices - &self.released
+    }
+
+    /// Notes them in the new `part` of a host, which follows the one that `was`.
+    pub fn note(&self, case: &Case, was: &Part, part: &mut Part) {
+        let &Self { devices: ref leaving, ref released, now } = self;
         let is_still_out =
             |id: &DeviceId| case.unsupplied_devices().contains_key(id) && !leaving.contains(id);
         part.inherited_untimed = was.inherited_untimed.iter().copied().filter(is_still_out).collect();
         let [had, has] = [was, part].map(|part| BTreeSet::from_iter(part.untimed_devices()));
         // One that stays in the case has gone to hosts which know that it has no timer, and wait until they have released it.
-        let moved = &(&had - &has) - &leaving;
+        let moved = &(&had - &has) - leaving;
         let is_concerned = |id: &&DeviceId| had.contains(id) || was.handed_back_at.contains_key(id);
         let vouched_for = &released.iter().filter(is_concerned).copied().collect::<BTreeSet<_>>() | &moved;
         part.handed_back_at = was.handed_back_at.clone();
-        part.handed_back_at.extend(had.intersection(&leaving).chain(&vouched_for).map(|&id| (id, now)));
+        part.handed_back_at.extend(had.intersection(leaving).chain(&vouched_for).map(|&id| (id, now)));
         // An earlier word says nothing of a device that has the same number now.
         part.released = &(&was.released - &(&had | &has)) | &vouched_for;
     }
-    &leaving - released
 }
 
 /// Those that a host has driven, and keeps in its new `part`, but whose register now names others in their place, or none.
-fn unregistered(was: &Share, part: &Part) -> Vec<DeviceId> {
+pub(crate) fn unregistered(was: &Share, part: &Part) -> Vec<DeviceId> {
     let Some((before, now)) = was.table().zip(part.registered.as_ref()) else { return Vec::new() };
     let (has, kept) = (BTreeSet::from_iter(part.untimed_devices()), part.untimed_under(now));
     let only_advises = matches!(now, DevicesConfig::Advisory {});

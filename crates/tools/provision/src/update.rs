@@ -1,15 +1,19 @@
 //! Bringing a fleet's bundles into line with a case that has changed, touching as few of them as possible.
 //!
-//! Every bus stays on its host. `regroup` says what becomes of the groups, and `share` of the keys.
+//! Every bus stays on its host. `regroup` says what becomes of the groups, and `keys` of the keys.
+//!
+//! A first pass outlines the old bundles. After that each host's share is made, compared and dropped, and made again to be written.
 
 use crate::failover::keep_a_shard_from_each;
-use crate::register::Departures;
+use crate::outline::{Outline, Outlines, in_turn, last_by_bus, last_sites, survey};
+use crate::register::{Departures, Placed};
 use crate::regroup::{refill, vacate};
 use crate::replan::{self, Grouping, NextGroups};
-use crate::share::{Share, Shares, last_by_bus};
+use crate::share::{Settled, Share};
+use crate::untimed::{Leaving, unregistered};
 use crate::{
     BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Inquiry, Past, REGISTER_FILE, Register, backup,
-    hosts_in, untimed,
+    hosts, hosts_in,
 };
 use anyhow::{Context, Result, ensure};
 use feederwide_failover::{Group, Term};
@@ -63,16 +67,17 @@ pub struct Update<'a> {
     /// The bundle from which a new host takes the settings that all hosts share.
     like: PathBuf,
     effects: Vec<(String, Effect)>,
-    created: Vec<Bundle>,
-    /// With the places of their hosts.
-    rewritten: Vec<(usize, Share)>,
+    settled: Settled<'a>,
+    leaving: Leaving,
+    created: BTreeMap<HostId, NodeConfig>,
+    rewritten: Vec<HostId>,
     /// Each bus's neighbours in the bundles as they are.
     neighbours: BTreeMap<BusId, Vec<BusId>>,
     shrunk: BTreeSet<BusId>,
     to_hand_back: BTreeSet<DeviceId>,
     /// Only with a register.
     departures: Option<Departures>,
-    old: Shares,
+    old: Outlines<'a>,
 }
 
 impl<'a> Update<'a> {
@@ -81,10 +86,8 @@ impl<'a> Update<'a> {
         let Request { placed, grouping, zoned, register, inquiry, .. } = request;
         let mut listed = hosts_in(dir)?;
         replan::set_zones(&mut listed, zoned)?;
-        let read =
-            |(number, host): (usize, &Host)| Ok((HostId(number as u32), Share::read(&dir.join(&host.name))?));
-        let present = listed.par_iter().enumerate().filter(|(_, host)| !host.is_retired());
-        let mut old: Shares = present.map(read).collect::<Result<_>>()?;
+        let read = |number: HostId| Share::read(&dir.join(&listed[number.0 as usize].name));
+        let (mut old, keys) = survey(case, &hosts::present(&listed), read)?;
         backup::catch_up(case, &mut listed, &mut old, request)?;
         replan::ensure_groups_are_newest(&listed, &old, inquiry)?;
         let mut division = Division::following(case, &listed, &old, placed, *grouping)?;
@@ -95,47 +98,65 @@ impl<'a> Update<'a> {
         match register {
             Some(register) => division = division.following_register(register, &old)?,
             None => ensure!(
-                old.values().all(|share| share.part.registered.is_none()),
+                old.values().all(|share| !share.is_registered),
                 "the fleet has a register, but {} is missing. `feederwide register` makes it again from the bundles",
                 dir.join(REGISTER_FILE).display()
             ),
         }
-        let (mut new, this) = (division.shares(&old), division.next_revision(&old));
-        let to_hand_back = untimed::note_leaving(case, request, &old, &mut new, this);
+        let settled = division.settle(&old, keys);
+        let read = |number: HostId| Share::read(&dir.join(&listed[number.0 as usize].name));
+        // A register that drops a device on one host makes it leave all the others too.
+        let has_untimed =
+            |number: &&HostId| old.get(number).is_some_and(|was| !was.untimed_devices.is_empty());
+        let (hosts, mut dropped) =
+            (Vec::from_iter(division.tables.keys().filter(has_untimed).copied()), Vec::new());
+        let drops = |number| {
+            read(number).map(|was| unregistered(&was, &division.share_of(&settled, number, Some(&was)).part))
+        };
+        in_turn(&hosts, drops, |_, devices| dropped.extend(devices))?;
+        let leaving = Leaving::new(case, request, &old, dropped, settled.this);
+
+        let compare = |number: HostId| {
+            let was = old.contains_key(&number).then(|| read(number)).transpose()?;
+            let is = (!division.hosts[number.0 as usize].is_retired())
+                .then(|| division.share_after(&settled, &leaving, number, was.as_ref()));
+            let effect = match (&was, &is) {
+                (Some(was), Some(is)) => (old[&number].overtaken_by.is_some() || !was.is_same(is))
+                    .then(|| Effect::Changed(differing_buses(&was.part, &is.part))),
+                (None, Some(_)) => Some(Effect::New),
+                (_, None) => None,
+            };
+            Ok((effect, [was, is].map(|share| register.and(share).map(|share| Placed::of(number, &share)))))
+        };
+        let (mut effects, mut new, mut rewritten) = (Vec::new(), Vec::new(), Vec::new());
+        let mut placed = <[Placed; 2]>::default();
+        in_turn(
+            &Vec::from_iter((0..division.hosts.len() as u32).map(HostId)),
+            compare,
+            |number, (effect, own)| {
+                zip(&mut placed, own).for_each(|(all, own)| all.join(own.unwrap_or_default()));
+                if let Some(effect) = effect {
+                    if effect == Effect::New { &mut new } else { &mut rewritten }.push(number);
+                    effects.push((division.hosts[number.0 as usize].name.clone(), effect));
+                }
+            },
+        )?;
         let departures = register
-            .map(|_| Departures::read(dir)?.after([&old, &new], &listed, this, inquiry))
+            .map(|_| Departures::read(dir)?.after(placed, &listed, settled.this, inquiry))
             .transpose()?;
         let like = listed.iter().find(|host| !host.is_retired()).context("the roster has no host")?;
         let like = dir.join(&like.name);
-
-        let (mut effects, mut created, mut rewritten) = (Vec::new(), Vec::new(), Vec::new());
-        let is_same =
-            |(number, share): &(HostId, Share)| old.get(number).is_some_and(|own| own.is_same(share));
-        for (number, share) in new.into_par_iter().filter(|entry| !is_same(entry)).collect::<Vec<_>>() {
-            let host = &division.hosts[number.0 as usize];
-            match old.get(&number) {
-                Some(own) => {
-                    let buses = differing_buses(&own.part, &share.part);
-                    effects.push((host.name.clone(), Effect::Changed(buses)));
-                    rewritten.push((number.0 as usize, share));
-                }
-                None => {
-                    effects.push((host.name.clone(), Effect::New));
-                    created.push(share.into_bundle(
-                        dir,
-                        config_like(NodeConfig::read(&like)?, host),
-                        &division.new_tokens[number.0 as usize],
-                    ));
-                }
-            }
-        }
+        let config = |number: HostId| {
+            Ok((number, config_like(NodeConfig::read(&like)?, &division.hosts[number.0 as usize])))
+        };
+        let created = new.into_iter().map(config).collect::<Result<_>>()?;
         let retired =
             zip(&listed, &division.hosts).filter(|(old, new)| !old.is_retired() && new.is_retired());
         effects.extend(
             retired.map(|(old, _)| (old.name.clone(), Effect::Retired(retired_name(dir, &old.name)))),
         );
-        let sites = last_by_bus(old.values().flat_map(|share| &share.part.sites));
-        let neighbours = sites.into_iter().map(|(bus, site)| (bus, site.neighbours.clone())).collect();
+        let neighbours =
+            last_sites(&old).into_iter().map(|(bus, was)| (bus, was.site().neighbours.clone())).collect();
         let shrunk = division.lost(&old).map(|(bus, _)| bus).collect();
         Ok(Self {
             division,
@@ -146,7 +167,9 @@ impl<'a> Update<'a> {
             rewritten,
             neighbours,
             shrunk,
-            to_hand_back,
+            to_hand_back: leaving.to_hand_back(),
+            settled,
+            leaving,
             departures,
             old,
         })
@@ -170,16 +193,15 @@ impl<'a> Update<'a> {
 
     /// The sites in the bundles as they are.
     pub(crate) fn former_sites(&self) -> impl Iterator<Item = &Site> {
-        last_by_bus(self.old.values().flat_map(Share::sites)).into_values()
+        last_by_bus(self.old.values().flat_map(Outline::all_sites).map(|site| (site.bus, site))).into_values()
     }
 
     /// The serial numbers in the register that the bundles were last written from.
     pub fn former_serials(&self) -> crate::Serials {
-        self.old
-            .values()
-            .flat_map(|share| &share.part.registered)
-            .flat_map(crate::numbering::serials_in)
-            .collect()
+        let tables = self.old.values().filter(|was| was.is_registered).flat_map(|was| &was.table);
+        let mut serials = crate::Serials::new();
+        serials.extend(tables.flat_map(crate::numbering::serials_in));
+        serials
     }
 
     /// The devices that this takes out of the case.
@@ -207,7 +229,7 @@ impl<'a> Update<'a> {
 
     /// The devices that this takes out, and in which a host may have left a fallback cap or curve.
     pub fn removed_with_fallbacks(&self) -> BTreeSet<DeviceId> {
-        let tables = self.old.values().filter_map(Share::table);
+        let tables = self.old.values().filter_map(|was| was.table.as_ref());
         let is_driven = |id| {
             tables
                 .clone()
@@ -226,9 +248,7 @@ impl<'a> Update<'a> {
 
     /// The hosts whose `[devices]` has been edited by hand since the register wrote it.
     pub fn edited(&self) -> impl Iterator<Item = &Host> {
-        self.hosts_whose_share(|share| {
-            share.part.registered.is_some() && share.written != share.part.registered
-        })
+        self.hosts_whose_share(|share| share.is_edited)
     }
 
     /// The hosts that run newer bundles than those in the folder.
@@ -237,7 +257,7 @@ impl<'a> Update<'a> {
     }
 
     /// The hosts in service whose former share passes this `test`.
-    fn hosts_whose_share(&self, test: impl Fn(&Share) -> bool) -> impl Iterator<Item = &Host> {
+    fn hosts_whose_share(&self, test: impl Fn(&Outline) -> bool) -> impl Iterator<Item = &Host> {
         let chosen = self.old.iter().filter(move |(_, share)| test(share));
         chosen.map(|(number, _)| &self.division.hosts[number.0 as usize]).filter(|host| !host.is_retired())
     }
@@ -246,7 +266,7 @@ impl<'a> Update<'a> {
     pub fn lagging(&self, inquiry: &Inquiry) -> impl Iterator<Item = &Host> {
         self.old.iter().filter_map(|(number, share)| {
             let host = &self.division.hosts[number.0 as usize];
-            (*inquiry.running.get(&host.address)? < share.part.newest_revision()).then_some(host)
+            (*inquiry.running.get(&host.address)? < share.newest_revision).then_some(host)
         })
     }
 
@@ -263,19 +283,24 @@ impl<'a> Update<'a> {
     /// Writes the affected bundles, and sets those of retired hosts aside.
     pub fn write(&self, transaction: &mut Transaction) -> Result<()> {
         let aside = transaction.aside(&self.dir)?;
-        for bundle in &self.created {
-            let bundle = Bundle { dir: aside.join(&bundle.config.name), ..bundle.clone() };
+        let share_of = |number, was: Option<&Share>| {
+            self.division.share_after(&self.settled, &self.leaving, number, was)
+        };
+        for (&number, config) in &self.created {
+            let token = &self.division.new_tokens[number.0 as usize];
+            let bundle = share_of(number, None).into_bundle(&aside, config.clone(), token);
             bundle.write()?;
             if bundle.config.broker.is_some() {
                 fs::copy(self.like.join(BROKER_CERTIFICATE_FILE), bundle.dir.join(BROKER_CERTIFICATE_FILE))?;
             }
         }
         self.departures.iter().try_for_each(|departures| departures.write(&aside))?;
-        let is_new = |name: &str| self.created.iter().any(|bundle| bundle.config.name == name);
+        let is_new = |name: &str| self.created.values().any(|config| config.name == name);
         self.division
             .write_roster(&aside, |name| if is_new(name) { &aside } else { &self.dir }.join(name))?;
-        for (host, share) in &self.rewritten {
-            let name = &self.division.hosts[*host].name;
+        self.rewritten.par_iter().try_for_each(|&number| {
+            let name = &self.division.hosts[number.0 as usize].name;
+            let share = share_of(number, Some(&Share::read(&self.dir.join(name))?));
             let dir = aside.join(name);
             fs::create_dir(&dir).with_context(|| format!("making {}", dir.display()))?;
             share.keys.write(&dir)?;
@@ -286,9 +311,10 @@ impl<'a> Update<'a> {
                 files::write_text(&dir.join(CONFIG_FILE), &with_table(&settings, table)?, files::PUBLIC)?;
             }
             if self.dir.join(name).join(FORECASTS_FILE).exists() {
-                self.division.write_forecasts(*host, &dir)?;
+                self.division.write_forecasts(number.0 as usize, &dir)?;
             }
-        }
+            anyhow::Ok(())
+        })?;
         for (name, effect) in self.effects() {
             if let Effect::Retired(kept_as) = effect {
                 transaction.rename(&self.dir, name, kept_as)?;
@@ -303,20 +329,27 @@ impl<'a> Division<'a> {
     pub(crate) fn following(
         case: &'a Case,
         listed: &[Host],
-        old: &Shares,
+        old: &Outlines,
         placed: &BTreeMap<BusId, Host>,
         grouping: Grouping,
     ) -> Result<Self> {
         let mut past = Past::default();
         for share in old.values() {
             past.note_timers(
-                share.sites().flat_map(|site| &site.devices).map(|device| device.id),
+                share.all_sites().flat_map(|site| &site.devices).map(|device| device.id),
                 share.timers,
             );
         }
         let division = Self::new(case, place_buses(case, listed, placed)?)?.after(past);
         let (groups, next_groups) = groups_after(&division, old, grouping)?;
         Ok(Self { next_groups, ..division }.with_groups(groups).keeping_identities(old))
+    }
+
+    /// The share that follows the one that `was`, with the devices that are `leaving`.
+    fn share_after(&self, settled: &Settled, leaving: &Leaving, host: HostId, was: Option<&Share>) -> Share {
+        let mut share = self.share_of(settled, host, was);
+        was.into_iter().for_each(|was| leaving.note(self.case, &was.part, &mut share.part));
+        share
     }
 }
 
@@ -372,13 +405,11 @@ fn place_buses(case: &Case, listed: &[Host], placed: &BTreeMap<BusId, Host>) -> 
 }
 
 /// The groups after a change, and those that they are on their way to.
-fn groups_after(division: &Division, old: &Shares, grouping: Grouping) -> Result<(Vec<Group>, NextGroups)> {
+fn groups_after(division: &Division, old: &Outlines, grouping: Grouping) -> Result<(Vec<Group>, NextGroups)> {
     let mut next = replan::next_groups_in(old);
     let is_replanned = !next.is_empty() || matches!(grouping, Grouping::Begin | Grouping::Finish);
-    let present = (0..).map(HostId).zip(&division.hosts).filter(|(_, host)| !host.is_retired());
     ensure!(
-        !is_replanned
-            || (grouping != Grouping::Refill && present.map(|(number, _)| number).eq(old.keys().copied())),
+        !is_replanned || (grouping != Grouping::Refill && division.present().iter().eq(old.keys())),
         "no host can join or leave a group from --regroup until after --finish-regroup"
     );
     let mut groups = kept_groups(division, old, grouping == Grouping::Refill)?;
@@ -396,9 +427,8 @@ fn groups_after(division: &Division, old: &Shares, grouping: Grouping) -> Result
 }
 
 /// One for each number, or none at all in a fleet without standbys.
-fn kept_groups(division: &Division, old: &Shares, are_retired_off: bool) -> Result<Vec<Group>> {
-    let plans = old.values().filter_map(|share| share.part.failover.as_ref());
-    let own = plans.filter_map(|plan| plan.groups.iter().find(|group| group.home == plan.host));
+fn kept_groups(division: &Division, old: &Outlines, are_retired_off: bool) -> Result<Vec<Group>> {
+    let own = old.values().filter_map(|share| share.group.as_ref());
     let kept = BTreeMap::from_iter(own.filter(|group| group.has_standbys()).map(|group| (group.home, group)));
     if kept.is_empty() {
         return Ok(Vec::new());

@@ -41,7 +41,14 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         }
         if let Some(plan) = &bundle.part.failover {
             match bundle.config.devices {
-                DevicesConfig::Advisory {} => advisers.push((dir, bundle.part.clone())),
+                DevicesConfig::Advisory {} => {
+                    let homes = plan.shard_of();
+                    let equipment = bundle.part.sites.iter().flat_map(|site| {
+                        let home = homes[&site.bus];
+                        site.equipment().map(move |id| (home, id))
+                    });
+                    advisers.push((dir, bundle.part.fleet, Vec::from_iter(equipment)));
+                }
                 _ => drivers.extend([(bundle.part.fleet, plan.host)]),
             }
         }
@@ -86,10 +93,9 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         };
         writeln!(io::stdout(), "{}: {finding}.", data_dir.display())?;
     }
-    for (dir, part) in advisers {
-        let homes = part.shard_of();
-        let driven = part.sites.iter().filter(|site| drivers.contains(&(part.fleet, homes[&site.bus])));
-        let missing: String = driven.flat_map(|site| site.equipment()).map(|id| format!(" {id}")).collect();
+    for (dir, fleet, equipment) in advisers {
+        let driven = equipment.iter().filter(|&&(home, _)| drivers.contains(&(fleet, home)));
+        let missing: String = driven.map(|(_, id)| format!(" {id}")).collect();
         if !missing.is_empty() {
             exit = Exit::CheckFailed;
             let problem = "is \"advisory\", but needs a driver and units as the standby for devices";

@@ -108,6 +108,7 @@ impl Conditions {
     /// Adds a load on one connection of the unbalanced bus with this index.
     pub fn add_phase_load(&mut self, bus: usize, part: PhaseLoad) {
         let parts = self.phase_loads.entry(bus).or_default();
+        parts.reserve_exact(1);
         parts.push(part);
         self.loads[bus] = PhaseLoad::total(parts);
     }

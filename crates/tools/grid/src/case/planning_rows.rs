@@ -21,25 +21,35 @@ impl Case {
         Self { planning: Some(planning), ..self }
     }
 
-    /// Those of each bus that has any, by its index. A balanced tree has its scenarios instead. One that could not carry
-    /// its rows gets none, since its buses might never come to rest.
+    /// Those of each bus that gets any, by its index.
     pub fn planning_rows(&self) -> BTreeMap<usize, PlanningRows> {
-        let Some(planning) = &self.planning else { return BTreeMap::new() };
-        let can_use = |tree: &&Tree| {
+        let trees =
+            self.network.trees().iter().zip(self.planned_trees()).filter(|(_, is_planned)| *is_planned);
+        let buses = trees.flat_map(|(tree, _)| tree.buses.clone());
+        buses.filter_map(|bus| Some((bus, self.planning_rows_at(bus)?))).collect()
+    }
+
+    /// For each tree, whether it gets its rows. A balanced tree has its scenarios instead. One that could not carry
+    /// its rows gets none, since its buses might never come to rest.
+    pub fn planned_trees(&self) -> Vec<bool> {
+        let can_use = |tree: &Tree| {
+            let Some(planning) = &self.planning else { return false };
             let problem = Problem::new(&self.network, tree, planning);
             let found = problem.is_unbalanced().then(|| problem.assess(&problem.preferred_setpoints()));
             found.is_some_and(|own| own.voltage_low.amount < MOST_EXCESS_PU)
         };
-        let rows_of = |bus: usize| {
-            let ranges = planning.ranges[self.network.devices_at(bus)].iter().copied();
-            let rows = PlanningRows {
-                loads: planning.phase_loads.get(&bus).cloned().unwrap_or_default(),
-                ranges: self.sites()[bus].devices.iter().map(|device| device.id).zip(ranges).collect(),
-            };
-            (rows != PlanningRows::default()).then_some((bus, rows))
+        self.network.trees().iter().map(can_use).collect()
+    }
+
+    /// Those of the bus with this index, if it has any, and whether or not its tree [gets them](Self::planned_trees).
+    pub fn planning_rows_at(&self, bus: usize) -> Option<PlanningRows> {
+        let planning = self.planning.as_ref()?;
+        let ranges = planning.ranges[self.network.devices_at(bus)].iter().copied();
+        let rows = PlanningRows {
+            loads: planning.phase_loads.get(&bus).cloned().unwrap_or_default(),
+            ranges: self.sites()[bus].devices.iter().map(|device| device.id).zip(ranges).collect(),
         };
-        let trees = self.network.trees().iter().filter(can_use);
-        trees.flat_map(|tree| tree.buses.clone()).filter_map(rows_of).collect()
+        (rows != PlanningRows::default()).then_some(rows)
     }
 
     /// The rows are only a guess, so they need not follow each change of the network. Those that have no place in it are passed over.

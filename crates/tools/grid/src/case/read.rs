@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 /// Each bus, with the row of `buses.csv` that it came from.
-type Buses = BTreeMap<BusId, (u64, BusSpec)>;
+type Buses = BTreeMap<BusId, (u64, Box<BusSpec>)>;
 
 impl Case {
     /// Reads and checks the case in a folder. The rows of buses without supply are passed over.
@@ -170,7 +170,7 @@ pub(super) fn read_network(folder: &Path) -> Result<(Network, Vec<(DeviceId, Cha
     let mut buses = read_buses(&path)?;
     let charges = read_devices(&folder.join(DEVICES.0), &mut buses, &read_referred(&folder.join(BUSES.0))?)?;
     let (rows, mut specs): (BTreeMap<_, _>, Vec<_>) =
-        buses.into_iter().map(|(bus, (row, spec))| ((bus, row), spec)).unzip();
+        buses.into_iter().map(|(bus, (row, spec))| ((bus, row), *spec)).unzip();
     super::limits::read(folder, &mut specs)?;
     super::jumps::read(&path, &mut specs)?;
     super::steppers::read(folder, &mut specs)?;
@@ -220,7 +220,7 @@ fn read_buses(path: &Path) -> Result<Buses, InputError> {
         if spec.feed.is_none() && spec.v_min_pu != spec.v_max_pu {
             return Err(v_min.error(format_args!("but at a source must equal v_max_pu, {}", spec.v_max_pu)));
         }
-        if let Some((earlier, _)) = buses.insert(spec.bus, (bus.row(), spec)) {
+        if let Some((earlier, _)) = buses.insert(spec.bus, (bus.row(), Box::new(spec))) {
             return Err(repeated(bus, earlier));
         }
     }
@@ -325,6 +325,7 @@ fn read_devices(
                 control.error("but its bus has a referral, so an inverter would measure other voltages")
             );
         }
+        spec.devices.reserve_exact(1);
         spec.devices.push(device);
         let connection = read_connection(connection, spec.phases.as_ref().map(|own| &own.phases))?;
         if let Some((own, connection)) = spec.phases.as_mut().zip(connection) {

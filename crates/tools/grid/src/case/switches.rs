@@ -82,7 +82,8 @@ impl Case {
             unsupplied_parents.extend(site.parent_port().map(|port| (site.bus, site.neighbours[port])));
         }
         if !buses.is_empty() {
-            let supplied = network.specs().into_iter().filter(|spec| !buses.contains(&spec.bus));
+            let specs = std::mem::take(&mut network).specs();
+            let supplied = specs.into_iter().filter(|spec| !buses.contains(&spec.bus));
             network = Network::new(supplied.collect()).expect("a bus with supply has a parent with supply");
         }
         unsupplied.extend(buses);

@@ -15,7 +15,7 @@ impl Fleet {
         let dir = tempfile::tempdir().unwrap();
         let (division, bundles) =
             (Division::new(&case, Host::on_loopback(3, 0, 1)), dir.path().join("bundles"));
-        division.unwrap().provision(&bundles, &Settings::default()).unwrap();
+        division.unwrap().provision(&bundles, &Settings::default(), drop).unwrap();
         Self { dir, bundles }
     }
 

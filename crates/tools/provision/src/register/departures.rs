@@ -5,7 +5,7 @@
 //! former one has been seen to have let it go, or the operator vouches for that.
 
 use super::serial_of;
-use crate::share::Shares;
+use crate::share::Share;
 use crate::{Host, Inquiry};
 use anyhow::{Result, bail};
 use feederwide_model::{DeviceId, HostId};
@@ -31,8 +31,9 @@ struct Departure {
     hosts: BTreeMap<String, String>,
 }
 
-/// A device in a shard, and the hosts that can drive it there.
-type Placed = BTreeMap<(HostId, Identity), (SunSpecUnit, BTreeSet<HostId>)>;
+/// Each device in each shard, and the hosts that can drive it there.
+#[derive(Default)]
+pub(crate) struct Placed(BTreeMap<(HostId, Identity), (SunSpecUnit, BTreeSet<HostId>)>);
 
 /// What tells a device from another, as far as anything does.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,10 +53,10 @@ impl Departures {
         Ok(files::write_json(&dir.join(FILE), self, files::PUBLIC)?)
     }
 
-    /// Takes `this` change, from the `old` shares of the `listed` hosts to the `new` ones, unless it is too early for it.
+    /// Takes `this` change, from the places `before` it among the `listed` hosts to those `after` it, unless it is too early for it.
     pub fn after(
         mut self,
-        [old, new]: [&Shares; 2],
+        [Placed(before), Placed(after)]: [Placed; 2],
         listed: &[Host],
         this: u64,
         inquiry: &Inquiry,
@@ -64,7 +65,6 @@ impl Departures {
             hosts.retain(|name, address| !inquiry.has_taken(name, address, *revision));
         }
         self.0.retain(|departure| !departure.hosts.is_empty());
-        let (before, after) = (placed_in(old), placed_in(new));
         for ((home, _), (unit, hosts)) in before.iter().filter(|(key, _)| !after.contains_key(key)) {
             let hosts = hosts.iter().map(|number| &listed[number.0 as usize]);
             let hosts = hosts.map(|host| (host.name.clone(), host.address.clone())).collect();
@@ -111,10 +111,18 @@ impl Departure {
     }
 }
 
-fn placed_in(shares: &Shares) -> Placed {
-    let mut placed = Placed::new();
-    for (&number, share) in shares {
-        let Some(DevicesConfig::Sunspec(table)) = share.table() else { continue };
+impl Placed {
+    /// Adds those of a later host.
+    pub fn join(&mut self, Self(later): Self) {
+        for (key, (unit, hosts)) in later {
+            self.0.entry(key).or_insert((unit, BTreeSet::new())).1.extend(hosts);
+        }
+    }
+
+    /// Those in the `share` of the host with this `number`.
+    pub fn of(number: HostId, share: &Share) -> Self {
+        let mut placed = BTreeMap::new();
+        let Some(DevicesConfig::Sunspec(table)) = share.table() else { return Self(placed) };
         let has_standbys = share.part.failover.as_ref().is_some_and(|plan| plan.has_standbys());
         let mut homes = share.part.shard_of();
         homes.extend(share.part.former_sites.iter().map(|former| (former.site.bus, former.home)));
@@ -124,13 +132,9 @@ fn placed_in(shares: &Shares) -> Placed {
             for &unit in site.devices.iter().filter_map(|device| units.get(&device.id)) {
                 let identity = serial_of(unit)
                     .map_or(Identity::Number(unit.device), |it| Identity::Serial(it.to_owned()));
-                placed
-                    .entry((home, identity))
-                    .or_insert_with(|| (unit.clone(), BTreeSet::new()))
-                    .1
-                    .insert(number);
+                placed.entry((home, identity)).or_insert_with(|| (unit.clone(), BTreeSet::from([number])));
             }
         }
+        Self(placed)
     }
-    placed
 }

@@ -17,7 +17,7 @@ mod tables;
 mod tests;
 
 pub use adoption::{Draft, draft_register};
-pub(crate) use departures::Departures;
+pub(crate) use departures::{Departures, Placed};
 
 pub use additions::NewDevices;
 
@@ -69,8 +69,8 @@ pub struct Register {
     write_delay_s: Option<u16>,
     holdover_s: Option<u16>,
     is_advisory: bool,
-    /// For each thing, its row for all hosts and those for single ones, by the host's name.
-    rows: BTreeMap<Thing, BTreeMap<Option<String>, Row>>,
+    /// For each thing, its row for all hosts and those for single ones, by the host's name. A map makes room for eleven at once.
+    rows: BTreeMap<Thing, BTreeMap<Option<String>, Box<Row>>>,
     /// The devices whose rows have the same names as the case.
     named: BTreeSet<DeviceId>,
     /// The rows of what the case does not have.
@@ -113,7 +113,7 @@ impl Register {
     /// What its operator should know of it, a line each.
     pub fn remarks(&self) -> Vec<String> {
         let (path, mut lines) = (self.path.display(), Vec::new());
-        let is_waived = |rows: &&BTreeMap<_, Row>| {
+        let is_waived = |rows: &&BTreeMap<_, Box<Row>>| {
             rows.values().any(|row| matches!(&row.entry, Entry::Device(unit) if serial_of(unit).is_none()))
         };
         let waived = self.rows.values().filter(is_waived).count();

@@ -80,7 +80,7 @@ impl Register {
     pub(super) fn parse(path: &Path, bytes: Vec<u8>, case: &Case, names: &Names) -> Result<Self, InputError> {
         let optional = Vec::from_iter(COLUMNS.into_iter().filter(|column| !REQUIRED.contains(column)));
         let mut table = Table::from_reader(path, &bytes[..], COLUMNS, &optional)?;
-        let (equipment, mut rows) = (equipment_of(case), BTreeMap::<_, BTreeMap<_, Row>>::new());
+        let (equipment, mut rows) = (equipment_of(case), BTreeMap::<_, BTreeMap<_, Box<Row>>>::new());
         let (mut revert_s, mut write_delay_s, mut is_advisory) = (Shared(None), Shared(None), Shared(None));
         let mut holdover_s = Shared(None);
         let (mut named, mut unused) = (BTreeSet::new(), Vec::new());
@@ -109,7 +109,8 @@ impl Register {
             let why = "A fleet drives all its devices or none";
             is_advisory.note(cells.word("driver")? == ADVISORY, cells.get("driver"), why)?;
             let host = cells.get("host").optional(text_in)?.map(str::to_owned);
-            if let Some(first) = rows.entry(thing).or_default().insert(host, Row { number, entry }) {
+            if let Some(first) = rows.entry(thing).or_default().insert(host, Box::new(Row { number, entry }))
+            {
                 return Err(InputError::in_row(
                     path,
                     number,
@@ -131,7 +132,7 @@ impl Register {
     /// A device that has two numbers would get two setpoints.
     fn check_serials(&self) -> Result<(), InputError> {
         let (mut by_serial, mut by_device) = (HashMap::new(), HashMap::new());
-        for Row { number, entry } in self.rows.values().flat_map(BTreeMap::values) {
+        for Row { number, entry } in self.rows.values().flat_map(BTreeMap::values).map(Box::as_ref) {
             let Entry::Device(unit) = entry else { continue };
             let refuse = |problem: String| Err(InputError::in_row(&self.path, *number, problem));
             let (serial, row) = *by_device.entry(unit.device).or_insert((&unit.serial, number));

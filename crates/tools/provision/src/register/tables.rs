@@ -1,10 +1,11 @@
 //! From the register to each host's `[devices]`, and to the buses that a change of it alters.
 
 use super::{Entry, Register, Row, Thing, serial_of};
-use crate::share::{Share, Shares};
+use crate::outline::{Outline, Outlines};
+use crate::share::Share;
 use crate::{Division, Host};
 use anyhow::{Context, Result, bail, ensure};
-use feederwide_model::{BusId, DeviceId, HostId, Site};
+use feederwide_model::{DeviceId, HostId, Site};
 use feederwide_node::{
     DevicesConfig, HOLDOVER_S, SunSpecConfig, SunSpecUnit, Timers, default_revert_s, default_write_delay_s,
 };
@@ -16,48 +17,44 @@ const REVERT_S_MIN_WITH_STANDBYS: u16 = 30;
 impl Division<'_> {
     /// The same, with each host's `[devices]` written from a register. Any standbys must have been chosen.
     pub fn with_register(self, register: &Register) -> Result<Self> {
-        self.following_register(register, &Shares::new())
+        self.following_register(register, &Outlines::new())
     }
 
     /// Likewise, for the fleet that follows the one with the `old` shares.
-    pub(crate) fn following_register(mut self, register: &Register, old: &Shares) -> Result<Self> {
+    pub(crate) fn following_register(mut self, register: &Register, old: &Outlines) -> Result<Self> {
         register.check_fits(&self, old).with_context(|| register.path.display().to_string())?;
         for (place, host) in self.hosts.iter().enumerate().filter(|(_, host)| !host.is_retired()) {
             let number = HostId(place as u32);
-            let sites = Vec::from_iter(self.runnable_on[place].iter().map(|&bus| self.sites[bus].clone()));
-            let former = old.get(&number).map(|old| self.former_sites(&old.part)).unwrap_or_default();
-            let switched_out = former.iter().flat_map(|former| &former.site.devices);
-            let table =
-                register.table_of(host, &sites, switched_out.map(|device| Thing::Equipment(device.id)));
+            let sites = Vec::from_iter(self.runnable_on[place].iter().map(|&bus| self.site(bus)));
+            let switched_out = old.get(&number).into_iter().flat_map(|was| &was.switched_out);
+            let table = register.table_of(host, &sites, switched_out.copied().map(Thing::Equipment));
             let table = table.with_context(|| register.path.display().to_string())?;
             self.replaced.extend(old.get(&number).into_iter().flat_map(|old| old.replaced_in(&table)));
             self.tables.insert(number, table);
         }
         if !old.is_empty() {
-            self.date_sites(old);
+            self.dates = self.dates_after(old);
         }
         Ok(self.keeping_identities(old))
     }
 
-    /// Notes in each site when the register last changed for it.
-    fn date_sites(&mut self, old: &Shares) {
-        let (this, mut before) = (self.next_revision(old), BTreeMap::<BusId, Vec<_>>::new());
-        for (number, share) in old {
+    /// By bus index, when the register last changed for it.
+    fn dates_after(&self, old: &Outlines) -> Vec<Option<u64>> {
+        let (this, sites) = (self.next_revision(old), self.case.sites());
+        let (mut latest, mut is_changed) = (vec![None; sites.len()], vec![false; sites.len()]);
+        for (number, outline) in old {
             // A host that no longer stands by for a bus loses its rows, although they have not changed.
-            let runnable = &self.runnable_on[number.0 as usize];
-            let runnable = BTreeSet::from_iter(runnable.iter().map(|&bus| self.sites[bus].bus));
-            for site in share.part.sites.iter().filter(|site| runnable.contains(&site.bus)) {
-                before.entry(site.bus).or_default().push((number, share, site));
+            let runnable = self.runnable_on[number.0 as usize].iter().map(|&bus| (sites[bus].bus, bus));
+            let runnable = BTreeMap::from_iter(runnable);
+            for was in &outline.sites {
+                let Some(&bus) = runnable.get(&was.site().bus) else { continue };
+                latest[bus] = latest[bus].max(Some(was.date));
+                is_changed[bus] |= !outline.says_the_same(was.site(), &self.tables[number], &sites[bus]);
             }
         }
-        for site in self.sites.to_mut() {
-            let before = before.get(&site.bus).map_or(&[][..], Vec::as_slice);
-            let is_kept = |(number, share, was): &(&HostId, &Share, &Site)| {
-                share.says_the_same(was, &self.tables[number], site)
-            };
-            let kept = before.iter().map(|(.., was)| was.registered_at).max();
-            site.registered_at = kept.filter(|_| before.iter().all(is_kept)).unwrap_or(Some(this));
-        }
+        let date =
+            |(latest, is_changed): (Option<_>, bool)| latest.filter(|_| !is_changed).unwrap_or(Some(this));
+        latest.into_iter().zip(is_changed).map(date).collect()
     }
 }
 
@@ -66,11 +63,12 @@ impl Share {
     pub(crate) fn table(&self) -> Option<&DevicesConfig> {
         self.part.registered.as_ref().or(self.written.as_ref())
     }
+}
 
+impl Outline<'_> {
     /// Its devices in whose place a new `table` may name others. Without both serial numbers, that goes by their addresses.
     fn replaced_in(&self, table: &DevicesConfig) -> Vec<DeviceId> {
-        let (Some(DevicesConfig::Sunspec(before)), DevicesConfig::Sunspec(now)) = (self.table(), table)
-        else {
+        let (Some(DevicesConfig::Sunspec(before)), DevicesConfig::Sunspec(now)) = (&self.table, table) else {
             return Vec::new();
         };
         let before = BTreeMap::from_iter(before.units.iter().map(|unit| (unit.device, unit)));
@@ -85,9 +83,9 @@ impl Share {
 
     /// Whether it says of a site as it `was` what a new `table` says of it now.
     fn says_the_same(&self, was: &Site, table: &DevicesConfig, site: &Site) -> bool {
-        let (before, mut now) = (said_of(was, self.table()), said_of(site, Some(table)));
+        let (before, mut now) = (said_of(was, self.table.as_ref()), said_of(site, Some(table)));
         // A first register must add the serial numbers that were left out. That is no reason to drop a setpoint.
-        if let (None, Some((_, before)), Some((_, now))) = (&self.part.registered, &before, &mut now) {
+        if let (false, Some((_, before)), Some((_, now))) = (self.is_registered, &before, &mut now) {
             for pair in before.iter().zip(now) {
                 if let (Entry::Device(before), Entry::Device(now)) = pair {
                     now.serial.take_if(|_| before.serial.is_none());
@@ -117,10 +115,10 @@ impl Register {
         }
     }
 
-    fn check_fits(&self, division: &Division, old: &Shares) -> Result<()> {
+    fn check_fits(&self, division: &Division, old: &Outlines) -> Result<()> {
         // The row that gave a timer may have been deleted with its device.
         let (was, is) = (division.past.longest_timers(), self.timers());
-        let holdovers_s = old.values().filter_map(|share| match share.table()? {
+        let holdovers_s = old.values().filter_map(|share| match share.table.as_ref()? {
             DevicesConfig::Sunspec(table) => Some(table.holdover_s()),
             DevicesConfig::Advisory {} => None,
         });
@@ -185,6 +183,7 @@ impl Register {
             }
         }
         table.check(sites)?;
+        table.units.shrink_to_fit();
         Ok(DevicesConfig::Sunspec(table))
     }
 
@@ -193,6 +192,6 @@ impl Register {
         let keys = [Some(host.name.clone()), Some(host.address.clone()), None];
         let row = keys.iter().find_map(|key| rows.get(key));
         ensure!(row.is_some(), "{thing} has no row for {}, nor one for all hosts", host.name);
-        Ok(row)
+        Ok(row.map(Box::as_ref))
     }
 }

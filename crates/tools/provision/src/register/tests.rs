@@ -2,7 +2,7 @@ use crate::*;
 use feederwide_grid::Names;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::transaction::Transaction;
-use feederwide_model::BusId;
+use feederwide_model::{BusId, Site};
 use feederwide_node::{Part, SunSpecConfig};
 
 const DEVICES: &str = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,name
@@ -54,7 +54,7 @@ impl Fleet {
         if has_register {
             division = division.with_register(&self.register(&case)?)?;
         }
-        division.provision(&self.path("bundles"), &Settings::default()).map(drop)
+        division.provision(&self.path("bundles"), &Settings::default(), drop).map(drop)
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -161,8 +161,11 @@ fn every_host_and_standby_gets_its_own_devices_and_no_others() {
     fs::write(&path, "device,bus,serial,address,unit\n".to_owned() + &String::from_iter(rows)).unwrap();
     let register = Register::read(&path, &case, &Names::default()).unwrap();
     let division = Division::new(&case, Host::on_loopback(40, 0, 1)).unwrap().with_standbys().unwrap();
-    for written in
-        division.with_register(&register).unwrap().provision(dir.path(), &Settings::default()).unwrap()
+    for written in division
+        .with_register(&register)
+        .unwrap()
+        .provision(dir.path(), &Settings::default(), |bundle| bundle)
+        .unwrap()
     {
         let bundle = Bundle::read(&written.dir).unwrap();
         let own = BTreeSet::from_iter(bundle.part.sites.iter().flat_map(Site::equipment));
@@ -458,7 +461,7 @@ fn the_publisher_gets_the_fingerprint_that_the_hosts_will_have() {
         let (fleet, case) = (Fleet::unprovisioned(), "case/buses.csv");
         Division::new(&fleet.case(), Host::parse_list("h0 0 1 2\nh1 3 4 5").unwrap())
             .unwrap()
-            .provision(&fleet.path("bundles"), &Settings::default())
+            .provision(&fleet.path("bundles"), &Settings::default(), drop)
             .unwrap();
         for host in 0..2 {
             let Bundle { dir, part, .. } = fleet.bundle(host).unwrap();

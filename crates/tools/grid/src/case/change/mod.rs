@@ -14,11 +14,12 @@ use super::reactances::MADE_UP;
 use super::read::read_network;
 use super::switches::SWITCHES;
 use super::{
-    BUSES, CONNECTION, Case, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS, PROVISIONAL, SESSIONS,
+    BUSES, CONNECTION, Case, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS, PROVISIONAL,
+    SESSIONS, Switch,
 };
 use crate::transaction::hold_still;
 use crate::{InputError, Network};
-use feederwide_model::{BusId, DeviceId};
+use feederwide_model::{BusId, DeviceId, Session};
 use refeed::{Described, refeed};
 use sheet::{Sheet, parse_id};
 use std::collections::BTreeSet;
@@ -91,14 +92,16 @@ impl Change {
         let refuse = |problem: String| InputError::in_file(folder, problem);
         let _still = hold_still(folder).map_err(|error| InputError::in_file(folder, error))?;
         // The case is read on this thread, which may hold its folder's lock.
-        let (mut whole, mut files) = (None, None);
+        let mut files = None;
         let old = rayon::in_place_scope(|scope| {
-            scope.spawn(|_| whole = Some(read_network(folder)));
             scope.spawn(|_| files = Some(Files::read(folder)));
             Case::read(folder)
         })?;
-        let (whole, files) = whole.zip(files).expect("the scope has ended");
-        let (whole, mut files) = (whole?.0, files?);
+        // A utility's network takes gigabytes, so there is never more than one in memory.
+        let (switches, sessions) = (old.switches().to_vec(), Vec::from_iter(old.sessions()));
+        let whole = old.unsupplied().is_empty().then(|| old.into_parts().0);
+        let whole = whole.map_or_else(|| read_network(folder).map(|(network, _)| network), Ok)?;
+        let mut files = files.expect("the scope has ended")?;
         let moves_shunts =
             self.open.len() + self.close.len() + self.add_buses.len() + self.remove_buses.len() > 0;
         files.unrate_reactances();
@@ -112,7 +115,8 @@ impl Change {
         if moves_shunts {
             room::remove(&mut files.buses, &files.switches).map_err(refuse)?;
         }
-        let is_transfer = files.switch(&old, &whole, self).map_err(refuse)?;
+        let is_transfer = files.switch(switches, &whole, self).map_err(refuse)?;
+        drop(whole);
         self.remove_devices.iter().try_for_each(|&device| files.remove_device(device)).map_err(refuse)?;
         self.remove_buses.iter().try_for_each(|&bus| files.remove_bus(bus)).map_err(refuse)?;
         files.add_buses(&self.add_buses).map_err(refuse)?;
@@ -120,15 +124,16 @@ impl Change {
             room::add(&mut files.buses, &files.switches).map_err(refuse)?;
         }
         for (index, row) in self.add_devices.iter().enumerate() {
-            files.add_device(&old, row).map_err(|problem| DraftError::NewDevice { index, problem })?;
+            files.add_device(&sessions, row).map_err(|problem| DraftError::NewDevice { index, problem })?;
         }
 
-        let (mut case, whole) = files.check(folder, is_transfer)?;
-        if whole.is_some_and(|whole| super::jumps::are_telling(&whole)) {
+        let (mut case, has_telling_jumps) = files.check(folder, is_transfer)?;
+        if has_telling_jumps {
             let problem = "no bus can be fed in another way, since the limits need room for loads that jump. Import the circuit again as it will be";
             return Err(refuse(problem.to_owned()).into());
         }
         if files.rate_reactances(&case, self.rates_reactances) {
+            drop(case);
             case = files.check(folder, false)?.0;
         }
         let is_still_off =
@@ -228,12 +233,14 @@ impl Files {
         .try_for_each(|sheet| sheet.write(folder))
     }
 
-    /// Reads a copy, and tells of an old row's error as one in `folder`. If it `wants_whole`, also the network with the buses without supply.
-    fn check(&self, folder: &Path, wants_whole: bool) -> Result<(Case, Option<Network>), DraftError> {
+    /// Reads a copy, and tells of an old row's error as one in `folder`. If it `is_transfer`, also says whether jumps tell,
+    /// at buses with supply or without.
+    fn check(&self, folder: &Path, is_transfer: bool) -> Result<(Case, bool), DraftError> {
         let copy = TempDir::new().map_err(DraftError::Copy)?;
         self.write(copy.path()).map_err(|error| DraftError::Copy(error.into()))?;
-        let whole = || wants_whole.then(|| read_network(copy.path()).map(|(network, _)| network)).transpose();
-        let read = Case::read(copy.path()).and_then(|case| Ok((case, whole()?)));
+        let are_telling = is_transfer
+            .then(|| read_network(copy.path()).map(|(whole, _)| super::jumps::are_telling(&whole)));
+        let read = Case::read(copy.path()).and_then(|case| Ok((case, are_telling.unwrap_or(Ok(false))?)));
         read.map_err(|error| {
             if let Some(index) = self.new_device_at_fault(&error) {
                 return DraftError::NewDevice { index, problem: error.problem };
@@ -277,8 +284,12 @@ impl Files {
     }
 
     /// `whole` has the buses without supply too. Returns whether any bus gets another feed.
-    fn switch(&mut self, case: &Case, whole: &Network, change: &Change) -> Result<bool, String> {
-        let mut switches = case.switches().to_vec();
+    fn switch(
+        &mut self,
+        mut switches: Vec<Switch>,
+        whole: &Network,
+        change: &Change,
+    ) -> Result<bool, String> {
         let (open, close) = (change.open.iter(), change.close.iter());
         for (&id, is_closed) in open.map(|id| (id, false)).chain(close.map(|id| (id, true))) {
             let row = switches.iter().position(|switch| switch.id == id);
@@ -406,7 +417,7 @@ impl Files {
         add_row(&mut self.buses, &fields, &[&BUSES.1[..], &PHASE_COLUMNS].concat())
     }
 
-    fn add_device(&mut self, case: &Case, fields: &Fields) -> Result<(), String> {
+    fn add_device(&mut self, sessions: &[Session], fields: &Fields) -> Result<(), String> {
         add_row(
             &mut self.devices,
             fields,
@@ -418,7 +429,7 @@ impl Files {
             id("bus").zip(id("device")).ok_or("a new device needs numbers for `device` and `bus`")?;
         let columns = ["session", "bus", "device", "p_kw", "p_min_kw", "p_max_kw"];
         let idle = |session| columns.into_iter().zip([session, bus, device, 0, 0, 0]);
-        case.sessions().for_each(|session| self.forecast.add(idle(session.0.into())));
+        sessions.iter().for_each(|session| self.forecast.add(idle(session.0.into())));
         let covered = self.provisional.rows_with("bus", bus).into_iter();
         let covered: BTreeSet<_> =
             covered.filter_map(|row| parse_id(self.provisional.get(row, "session"))).collect();

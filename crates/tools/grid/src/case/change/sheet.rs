@@ -13,19 +13,47 @@ pub type Fields = BTreeMap<String, String>;
 pub(super) struct Sheet {
     pub name: &'static str,
     header: Vec<String>,
-    rows: Vec<Vec<String>>,
+    rows: Vec<Row>,
+}
+
+/// Its cells in one allocation, since a forecast has millions. It may lack empty ones at its end.
+#[derive(Clone, Default)]
+struct Row(Box<[u8]>);
+
+impl Row {
+    /// No text has this byte.
+    const BETWEEN_CELLS: u8 = 0xff;
+
+    fn of<'a>(cells: impl Iterator<Item = &'a str>) -> Self {
+        Self(Vec::from_iter(cells.map(str::as_bytes)).join(&Self::BETWEEN_CELLS).into())
+    }
+
+    /// Without end.
+    fn cells(&self) -> impl Iterator<Item = &str> {
+        let cells = self.0.split(|&byte| byte == Self::BETWEEN_CELLS);
+        cells.map(|cell| str::from_utf8(cell).expect("it was text")).chain(std::iter::repeat(""))
+    }
+
+    fn get(&self, at: usize) -> &str {
+        self.cells().nth(at).unwrap_or_default()
+    }
 }
 
 impl Sheet {
     /// A file that does not exist has no rows, and is not written.
     pub fn read(folder: &Path, name: &'static str) -> Result<Self, InputError> {
         let path = folder.join(name);
-        let mut rows = Vec::new();
+        let (mut header, mut rows) = (Vec::new(), Vec::new());
         if !crate::case::is_absent(&path) {
             let file = File::open(&path).map_err(|error| InputError::in_file(&path, error))?;
-            rows = Rows::new(&path, file).into_text()?;
+            Rows::new(&path, file).for_each_as_text(|cells| {
+                if header.is_empty() {
+                    header.extend(cells.iter().map(|&cell| cell.to_owned()));
+                } else {
+                    rows.push(Row::of(cells.iter().copied()));
+                }
+            })?;
         }
-        let header = if rows.is_empty() { Vec::new() } else { rows.remove(0) };
         Ok(Self { name, header, rows })
     }
 
@@ -34,14 +62,15 @@ impl Sheet {
             return Ok(());
         }
         let mut writer = csv::Writer::from_path(folder.join(self.name))?;
-        [&self.header].into_iter().chain(&self.rows).try_for_each(|row| writer.write_record(row))?;
+        writer.write_record(&self.header)?;
+        self.rows.iter().try_for_each(|row| writer.write_record(row.cells().take(self.header.len())))?;
         Ok(writer.flush()?)
     }
 
     /// How many rows begin after this line of the file that it writes. A cell may have line breaks.
     pub fn rows_after_line(&self, line: u64) -> usize {
-        let height = |row: &[String]| 1 + row.iter().flat_map(|cell| cell.matches('\n')).count() as u64;
-        let first = 1 + height(&self.header);
+        let height = |row: &Row| 1 + row.0.iter().filter(|&&byte| byte == b'\n').count() as u64;
+        let first = 1 + height(&Row::of(self.header.iter().map(String::as_str)));
         let starts =
             self.rows.iter().scan(first, |next, row| Some(std::mem::replace(next, *next + height(row))));
         starts.filter(|&start| start > line).count()
@@ -62,7 +91,7 @@ impl Sheet {
     }
 
     pub fn get(&self, row: usize, column: &str) -> &str {
-        self.position(column).map_or("", |at| &self.rows[row][at])
+        self.position(column).map_or("", |at| self.rows[row].get(at))
     }
 
     pub fn number(&self, row: usize, column: &str) -> Option<f64> {
@@ -76,11 +105,11 @@ impl Sheet {
     /// Adds the column if need be.
     pub fn set(&mut self, row: usize, column: &str, value: impl ToString) {
         let at = self.position(column).unwrap_or_else(|| {
-            self.rows.iter_mut().for_each(|row| row.push(String::new()));
             self.header.push(column.to_owned());
             self.header.len() - 1
         });
-        self.rows[row][at] = value.to_string();
+        let (value, cells) = (value.to_string(), self.rows[row].cells().take(self.header.len()));
+        self.rows[row] = Row::of(cells.enumerate().map(|(own, cell)| if own == at { &value } else { cell }));
     }
 
     /// Adds no column for an empty cell.
@@ -93,14 +122,14 @@ impl Sheet {
     }
 
     pub fn add(&mut self, fields: impl IntoIterator<Item = (impl AsRef<str>, impl ToString)>) {
-        self.rows.push(vec![String::new(); self.header.len()]);
+        self.rows.push(Row::default());
         fields.into_iter().for_each(|(column, value)| self.set(self.rows.len() - 1, column.as_ref(), value));
     }
 
     /// Removes the rows that have this number in this column, and returns whether there were any.
     pub fn remove(&mut self, column: &str, id: u64) -> bool {
         let (at, before) = (self.position(column), self.rows.len());
-        self.rows.retain(|row| at.and_then(|at| parse_id(&row[at])) != Some(id));
+        self.rows.retain(|row| at.and_then(|at| parse_id(row.get(at))) != Some(id));
         self.rows.len() < before
     }
 
