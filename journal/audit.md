@@ -545,7 +545,23 @@ The 27 fleets that did not repeat a first session had 350 kills, 95 lost disks, 
 - Seven commits cost 1.4% to 10% more than its optimum with room. It does not know the proof's ranges. In the two that were read, a left-out inverter might still have held an older setpoint at the vote. The others were not traced.
 - One line was 1.7% over its rating for 6 s, while a paused host left a commit applied in part. The contract allows that.
 
-## Connections, slow trees and sensors, tried as a user would at 31a32e74
+## Connections, slow trees and sensors, tried as a user would
+The builds run from just before 63a564b0 to 24e24655, and the seeds from 900 to 976 and 9101 to 9260. No clock was wrong or stopped. Shedding was met only in `run`, and the mirrored readings of connections not at all.
+
+**Three bugs were found, and none is mended.** They have the sections below. Nothing was found in the leases, the copies or the upgrade.
+
+| tried on real processes | found |
+| --- | --- |
+| 25 fleets of 8 or 21 daemons with SunSpec registers and an outside AC judge. They had 218 kills, 70 lost disks, 21 cuts and 8 pauses, at rest and in sessions | 200 of 212 sessions committed. No adjacent buses held different sessions, and no two of 766 leases overlapped, with those of the connections' fleets. Limits were passed only under a new order, while a commit was applied in part, or after a device was lost |
+| Four of those began with 0.4.0, and were upgraded host by host and partly rolled back, under faults | Nothing. One commit was 4.8% over the judge's optimum with room. That judge does not know the proof's ranges, and it was not traced |
+| 13 fleets with 12 connections, whose clients were written for this and poll every 4 to 45 s. Clients fell silent, and hosts or whole fleets were killed, wiped, paused or cut off | 106 of 119 sessions committed, and some had no solution. In 6,095 states, no corner of the limits that the clients kept broke an unmarked limit. No client rose above a cap of 0.5 kW through eight faults |
+| Every device reads 4% low or 2.5% high, or one reads 6% high. Then its host is wiped | The low readings loosened nothing, the high ones narrowed the limits, and the lone one was ignored. A standby and the wiped home had the same correction. `--corrections 0=off` also held through a takeover, but releases the whole tree until the next commit |
+| Curves for py20305, through a wiped host, a restart of all, and an order | Nothing. After that restart both devices fell back, as the manual says |
+| Prices of 50, 3,000, 20, -40, 900, 14,000 and 60 on 80 unbalanced buses, under faults. A session without a solution after a jump | All 13 that had a solution committed. A case in which none had one committed none |
+| `run` with a wrong tap and impedances, or with a bad sensor | The plant stayed 0.010 pu over a limit from the third session on, down from 0.081. A meter of another home had its device left out, which is a known issue, and `verify` said so |
+| Six runs with every link slow, of 150 to 250 buses. A fifth of the devices were silent at first, and hosts were killed | 17 of 22 sessions committed. The first took 52 to 53 s. Three failures are the tree below. One commit was 1.2% too dear, with a mark of 0.94 pu that no device comes near |
+
+A status once showed a mark that its commit did not have, for under 2 s. The next decision had replaced the narrowed marks, so the older commit showed its wide ones. That errs on the safe side.
 
 ### Boxes are far dearer than was known
 The known issues had 2.2% for ranges of over ten steps. A device that has just fallen silent may still hold its setpoint, and so has several, and six such devices are enough.
@@ -562,9 +578,13 @@ These are three unbalanced feeders of 90 buses and 67 devices or so, with `lan` 
 
 The cases are `generate --buses 90 --depth 45 --unbalanced --fallback-kw 2`. The last row shows the cause, but is no mend: with more silent devices a message outgrew its datagram, in six runs of six. A host of 0.4.0 also reads only ten steps.
 It first showed in simulations with `field` links, restarts, and devices that return in the session. Those were aimed at the credit of a withdrawal, but the build at 0f9f2957 fails the same six seeds by about as much, and instant links do not help.
-Of 11 such feeders 6 broke promise 5, one of them also with marks that no device comes near. None of 13 regions of 200 buses did, whose devices are small. No limit was passed beyond its mark.
+Of 11 such feeders 6 broke promise 5, one of them also with marks that no device comes near. None of 12 regions of 200 buses did, whose devices are small. No limit was passed beyond its mark.
 Merging the smallest steps into a box, and keeping the largest whole, was not tried.
 
 ### A restart forgets a refutation
 After a session had failed for its loads, all twelve connections had their floor of 3 kW. A takeover gave two of them 6.5 kW again, and a restart of all hosts gave each 5.9 to 13.5 kW. Those are the last commit's limits, which the failed forecast had shown to be too high.
 Only memory holds whose limits were refuted. A mend in which a restarted bus takes all its own for refuted passed its test, and was dropped: it also takes the exports that relieve the overload, which a standby cannot tell without the prices. The refutation has to be saved with the failure.
+
+### Best effort does not save a deep tree from wide ranges
+`generate --buses 200 --depth 170 --shape feeder --unbalanced --seed 9109 --start 12 --fallback-kw 2` commits its sessions in about 22 s over `bursty` links. With a fifth of its devices silent, all three fail as too wide for any proof, also with `--best-effort`.
+With `lan` links best effort commits each after 37 s. The build at 0f9f2957 failed all three under best effort too, with restarts besides. It was not traced, and has no test.
