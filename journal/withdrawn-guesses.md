@@ -1,7 +1,7 @@
 # The prices that a guess leaves behind
 
-**Nothing is mended.** Since [a block skips less time](price-jumps.md), about one session in thirteen beside many unseen devices is slower, mostly by 1 to 4 s.
-On slow links, a street can give up its room for nothing. Each mend that we tried failed a session, left a line further over its rating, or gained too little.
+**Only one slow street is mended.** Since [a block skips less time](price-jumps.md), about one session in thirteen beside many unseen devices is slower, mostly by 1 to 4 s.
+On slow links, a street can give up its room for nothing. Each other mend that we tried failed a session, left a line further over its rating, or gained too little.
 
 Every run was simulated once, with `bursty` links and switches in a scratch build. Seeds 9200 to 9279 and 9300 to 9379 of the small regions are now development seeds.
 
@@ -66,5 +66,16 @@ On eight more draws, -30 left 4 of 8 and 5 of 8, where there are 8 and 5. One mo
 **The guess is not the whole cause,** since the last row has hardly any. The room's own prices probably overshoot on slow links, for longer than its patience.
 And room takes time: the cut is decided after 19 to 21 s as it is, and mostly after 28 to 40 s when an option has kept the room.
 
-**Some of this is new.** At "List the slow session after an area's devices fall silent", the street behind 60 buses passed all three draws.
-Behind 250 buses it was rejected on all three then. Now one of those fails as not converged. Neither change is traced to a commit.
+## A threshold that had seemed to gain nothing
+At "List the slow session after an area's devices fall silent", the street behind 60 buses passed. A guess then went at -20 typical prices from the age of 5 s, which [was deleted](dear-guesses.md) since it gained nothing in the real layout.
+It is back for trees that are too slow to insist on room. These are the commits that `verify` rejects, and after a `+` the failed sessions, of six draws each.
+
+| the street behind | 20 buses | 60 | 120 | 250 |
+| --- | --- | --- | --- | --- |
+| that earlier commit | 0 | 0 | 3 | 6 |
+| without the threshold | 0 | 6 | 4 | 5 + 1 |
+| the same, and no margin in a tree of middling depth | 0 | 6 | 1 | 5 + 1 |
+| **with the threshold** | **0** | **0** | **2** | **5 + 1** |
+| with it from the session's start | 2 | 0 | 2 | 1 + 5 |
+
+So that undoes the harm at 60 buses, and is no cure for deeper streets. The session that now fails behind 250 buses is not traced.

@@ -10,10 +10,13 @@
 
 use super::Strategy;
 use super::timetable::{INSISTING, REVIEWS};
+use feederwide_model::RoomPrice;
 
 /// No guess at a silent device is worth a greater premium than this, in typical prices. That is over three times the price of
 /// room, and far below where a multiplier counts as having run away.
 const DEAREST_GUESS: f64 = 100.0;
+/// The same in a tree that is too slow to insist on room. Its multipliers fall too slowly for the room's patience.
+const DEAREST_SLOW_GUESS: f64 = 20.0;
 /// Wasting power pays from about one typical price on. A deep tree's prices swing for so long that only this many tell anything.
 const DEEP_WASTEFUL_GUESS: f64 = 5.0;
 
@@ -24,6 +27,7 @@ impl Strategy {
     pub fn strained_premium(&self) -> f64 {
         let is_wanting = self.bounds.has_climbed() || self.room.step > 0 || self.restarts() > 0;
         match is_wanting || REVIEWS[self.tried.review] >= INSISTING {
+            false if self.has_reviewed() && self.room_price() != RoomPrice::Insistent => -DEAREST_SLOW_GUESS,
             false => -DEAREST_GUESS,
             true if self.time.is_deep => -DEEP_WASTEFUL_GUESS,
             true => -1.0,

@@ -117,11 +117,9 @@ fn a_first_session_withdraws_nothing_for_devices_that_are_silent_from_the_start(
 }
 
 /// A street of eight rated lines ends a long trunk. An unseen inverter's sun overloads its own service, so that guess
-/// is taken back. By curtailing, its neighbour can keep the street within its ratings. About half of all seeds show it.
-#[test]
-#[should_panic(expected = "other setpoints protect it")]
-fn known_issue_a_far_street_gives_up_its_room_before_its_prices_have_settled() {
-    let [trunk, end, unseen, neighbour] = [120, 128, 129, 130];
+/// is taken back. By curtailing, its neighbour can keep the street within its ratings.
+fn commit_beside_a_withdrawn_guess(trunk: u64) {
+    let [end, unseen, neighbour] = [8, 9, 10].map(|further| trunk + further);
     let line = |bus: u64| {
         let data = if bus <= trunk { "0.0001,0.0001," } else { "0.025,0.01,0.016" };
         format!("\n{bus},{},1,{data},0.95,1.05,", bus - 1)
@@ -147,4 +145,16 @@ fn known_issue_a_far_street_gives_up_its_room_before_its_prices_have_settled() {
         let faults = with_script(&format!("lead_in_s = 60\nfrom_boot = true\n{lost}"));
         checked(&case, &Options { links: Profile::Bursty, seed, ..faults });
     }
+}
+
+#[test]
+fn a_street_on_slow_links_keeps_its_room_after_a_guess_is_taken_back() {
+    commit_beside_a_withdrawn_guess(60);
+}
+
+/// About a third of all seeds show it.
+#[test]
+#[should_panic(expected = "other setpoints protect it")]
+fn known_issue_a_far_street_gives_up_its_room_before_its_prices_have_settled() {
+    commit_beside_a_withdrawn_guess(120);
 }
