@@ -268,3 +268,83 @@ All served every reachable device, and `verify` found no breach.
 With every link slow, half of the hosts had applied after 34.4 s, and 90% after 39.0 s. Leases and copies are 71 of the 84 GB, which are scaled up from one cold session.
 After the area's devices fell silent, the decision took 45 s, and the last reachable device was told after 46.3 s. One bus applied after the deadline, so `sim` calls that session late.
 That tree was outside its limits nearly throughout, also before the outage, and a mark reached 0.24 pu. None of this is traced.
+
+## With every link slow, simulated
+
+### The answer
+**The target is missed, and the new build serves fewer than the old: 88.9% against 96.8%.** In two regions of three, it fails the cold session of the largest tree as "not converged".
+The older build commits both of those. It fails two sessions of smaller trees, which the new one commits. No failure is traced.
+These runs have two sessions a region, so cold sessions have half the weight, where an hour gives them a twelfth. The new build committed all 30 warm tree-sessions, and the old one 29.
+The new build's median commit takes about twice the limit. A host moves 26 to 32% less data, and the simulator computes 14 to 26% less.
+
+This compares "List the slow session after an area's devices fall silent" with "Record why loosening a limit takes two kinds of sensors", which is 97 commits later. The runs do not say which change did what.
+The builds took turns on an idle machine of 32 EPYC cores, once on each of three new seeds. Each generated its own case:
+
+    feederwide generate c --region --start 11.5 --sessions 2 --seed 954001
+    feederwide sim c --out r --hosts c/hosts.txt --failover --links bursty --faults c/outages.toml --seed 954001 --buses-at-once 120000
+    feederwide timing c r
+    feederwide verify c r
+
+954002 is an evening, with `--start 18.25`. 954003 has `area-sites.toml`, and when its area goes dark was not checked.
+**Four of the six runs are not verified.** `timing` and `verify` read only the new build's records, and `verify` was cut off at 110 s on 954003. The records were not kept.
+
+| for the three seeds | before | now |
+| --- | --- | --- |
+| reachable devices, summed over the sessions | 95,996, 95,304, 93,700 | the same |
+| **served, %** | 90.62, 99.999, 100 | **83.25**, 99.999, **83.26** |
+| on the worst tree | one session of two, all but one device, all | one session of two, all but one device, **one session of two** |
+| failed tree-sessions, of 20 | 2, 0, 0 | 1, 0, 1 |
+| devices not served, since their session failed | 9,007, 0, 0 | **16,082**, 0, **15,685** |
+| since they were left out | 0, 0, 0 | 0, 0, 4 |
+| since they were told late | 0, 1, 0 | 0, 1, 0 |
+| served by a commit with a mark, % of the served | 90, 81, 86 | 89, 88, 89 |
+| marks in the median commit | 3, 2, 4.5 | 3, 1.5, 4 |
+| most | 55, 79, 94 | 118, 81, 36 |
+| decided, in the median commit, s | 15, 16, 17 | 15, 15, 15 |
+| the slowest decision, s | 29, 31, 37 | 28, 27, 34 |
+| the last served device told, in the median commit, s | 26.5, 26.5, 27 | 24, 26, 25 |
+| the same in the worst, s | 49, 69, 50 | 46, 65, 49 |
+| the largest tree, cold: decided; last told, s | 29; 49, 31; 48, 29; 49 | **failed**, 22; 41, **failed** |
+| the same, warm | 23; 42, 27; 69, 19; 39 | 28; 46, 27; 65, 20; 40 |
+| seconds outside the limits | 209, 437, 490 | 206, 381, 430 |
+| breaches that `sim` found | 0, 0, 0 | 0, 0, 0 |
+| `verify` | not run | passed, passed, **cut off** |
+| a host's data, GB a month: mean | 82.4, 89.5, 85.3 | 60.7, 60.8, 58.2 |
+| the busiest | 206, 191, 217 | 155, 128, 150 |
+| the simulator's processor time, s | 10,763, 10,834, 8,701 | 8,060, 8,012, 7,457 |
+| its wall time, s | 433, 443, 358 | 341, 342, 330 |
+
+Each session's times were kept to the second. Times and marks are of commits alone, so the new build's leave out two of its largest sessions. Data is in and out, scaled up from ten minutes.
+
+| build | seed | the tree | session | why it failed |
+| --- | --- | --- | --- | --- |
+| before | 954001 | the third, of about 16,000 buses | 1 | "the cost is not proved to be within 1%" |
+| before | 954001 | the sixth, of about 7,000 | 2 | the same |
+| now | 954001 | the largest, of 40,000 | 1 | "the iteration has not converged" |
+| now | 954003 | the largest | 1 | the same |
+
+The next tables are of the new build, and give the range over the three seeds.
+
+| seconds from the forecast, in the median commit | half of the hosts | 90% | the last | the last, in the worst commit |
+| --- | --- | --- | --- | --- |
+| have voted once | 3.3 to 3.9 | 8.4 to 9.7 | 14.7 to 15.2 | 27.2 to 33.7 |
+| have cast the vote that counts | 9.5 to 11.0 | 12.5 to 14.0 | 14.7 to 15.2 | the same |
+| have applied | 21.6 to 23.1 | 23.2 to 24.9 | 25.5 to 26.3 | 49.5 to 53.4 |
+| **the limit:** 50 ms for each hop across the tree | | | 11.9 | |
+
+The limit is 24 s for the largest tree, whose four commits told their last device after 40 to 65 s.
+In the median commit, 99.9% of the devices were told after 24.2 to 25.0 s, or 1.9 to 2.1 times the limit. A bus voted 32 times on average, and at most 162 to 187 times.
+
+| until 90% had applied, the average host was | % of the time, in the median commit |
+| --- | --- |
+| solving with its neighbours, until its vote | 39 to 45 |
+| waiting for the other votes | 16 to 19 |
+| waiting for the commit to come | 25 to 28 |
+| done | 10 to 11 |
+
+All of that is waiting for links and timers. The other waits, and why the last were last, were not kept.
+
+### What stands in the way
+1. **The largest tree's cold session.** Its two failures are all but five of the devices that the new build did not serve. The commands above give both cases. Later commits are not in these runs.
+2. **The share of an hour is not measured.** One such failure in twelve sessions would cost about 2.8%, which alone misses the target.
+3. **A host's data,** at about 60 GB a month, against 3.5 in the real layout of the last section.
