@@ -115,6 +115,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [One host](one-host.md): the same code in the daemon and the simulator, bad disks and reloads.
 - [The daemon](daemon.md): its threads, its bottlenecks in real time, and where it keeps its state.
 - [Letting formats differ](formats.md): tags on the disk, versions on the wire, and opening older files.
+- [A whole utility in 4 GB](whole-utility.md): provisioning and changing 10,000 hosts, one bundle at a time.
 - [Operating](operating.md): trying the runbook, the live view, the report and the demo.
 - [Monitoring a large fleet](monitoring.md): what the live view costs a host and a browser.
 - [Batteries that plan ahead](lookahead.md), [sharing curtailment fairly](fairness.md), and [hosting capacity and safe fallbacks](planning-studies.md).
