@@ -348,3 +348,33 @@ All of that is waiting for links and timers. The other waits, and why the last w
 1. **The largest tree's cold session.** Its two failures are all but five of the devices that the new build did not serve. The commands above give both cases. Later commits are not in these runs.
 2. **The share of an hour is not measured.** One such failure in twelve sessions would cost about 2.8%, which alone misses the target.
 3. **A host's data,** at about 60 GB a month, against 3.5 in the real layout of the last section.
+
+### Which change fails the cold session
+The suspect is "Start a deep unbalanced tree from soft limits, and correct its votes". We cut the largest tree out of each region, with its offline devices and no dark site, and ran its first session on that commit and its parent in turn.
+
+| region, draw | the parent | that commit |
+| --- | --- | --- |
+| 954001, 1 | decided after 31.6 s | **not converged,** found by the source |
+| 954001, 3 | failed, as its votes came too late | **not converged,** found by the source |
+| 954003, 2 | 29.3 s | 29.6 s |
+
+So the failure needs no dark site, and only the later commit has it. Three pairs prove little, and that commit has three parts, which were not tried alone. It is also what [commits the first sessions](first-sessions.md) of 12,000 unbalanced buses.
+
+## The real layout again, simulated
+**Two new regions served every reachable device, in 60 tree-sessions, and `verify` found no breach.** No older build ran beside them.
+They are of the commit "Take a dear guess back sooner in a tree that cannot insist on room", in the development profile. Each had three sessions, with the commands above and `--layout real`.
+
+| in the median commit, unless it says otherwise | 955001: evening, `outages` | 955002: noon, `area-devices` |
+| --- | --- | --- |
+| the limit, s | 0.50 | 0.60 |
+| have cast the vote that counts, s: half of the hosts, 90%, the last | 1.5, 2.0, 2.3 | 1.7, 2.5, 3.1 |
+| have applied, the same | 2.7, 2.9, 3.4 | 3.4, 3.7, 4.7 |
+| the last to apply, in the worst commit, s | 37.7 | 54.2 |
+| 99.9% told, s: median; worst | 2.9; 10.8 | 3.7; 7.0 |
+| % of the time solving, waiting for votes, and for the commit | 56, 22, 9 | 53, 29, 9 |
+| a bus's votes: mean; most | 3.5; 18 | 3.5; 24 |
+| served under a mark, % | 5 | 92 |
+| seconds outside the limits; the worst current, % over | 132; 22 | 402; 27 |
+| a host's GB a month: mean; busiest | 3.4; 14.7 | 3.9; 12.8 |
+
+In 45 of the 60 commits, the longest step before the decision was a bus waiting for its neighbours before its first vote. In 15, the last bus to apply had a fault at or beside it, which cost 18 and 28 s in the median.
